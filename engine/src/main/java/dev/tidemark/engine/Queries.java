@@ -89,7 +89,7 @@ public record Queries(CollectionSpec spec, List<Query> each) {
 
   /** One part for each search. Several together may take no more of the heap than one could. */
   public List<Partial> search(
-      Searchable slice, ShardSet shards, Deadline deadline, HeapAllowance heap) {
+      Searchable slice, ShardSet shards, Deadline deadline, HeapAllowance heap, IdleCores cores) {
     var parts = new ArrayList<Partial>(each.size());
     long bytes = 0;
     for (Query query : each) {
@@ -99,7 +99,7 @@ public record Queries(CollectionSpec spec, List<Query> each) {
             ErrorCode.TOO_LARGE,
             "searches: their hits and facets take over %d bytes".formatted(Limits.MAX_PAGE_BYTES));
       }
-      parts.add(slice.search(query, shards, deadline, heap));
+      parts.add(slice.search(query, shards, deadline, heap, cores));
     }
     return parts;
   }
@@ -108,7 +108,7 @@ public record Queries(CollectionSpec spec, List<Query> each) {
   public List<Partial> add(List<Partial> some, List<Partial> others) {
     var sums = new ArrayList<Partial>(each.size());
     for (Query query : each) {
-      sums.add(Merge.sum(query, some.get(sums.size()), others.get(sums.size())));
+      sums.add(query.add(some.get(sums.size()), others.get(sums.size())));
     }
     return sums;
   }

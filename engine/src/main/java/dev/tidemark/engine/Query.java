@@ -206,6 +206,11 @@ public final class Query {
     return new Merge(this, partials).answer(version, through);
   }
 
+  /** Joins two parts that are of other segments of the same shards. */
+  public Partial add(Partial some, Partial others) {
+    return Merge.sum(this, some, others);
+  }
+
   /** Carries it out in one process. {@code search} gives the parts for all its shards. */
   public SearchResponse answer(long version, long through, Function<Query, List<Partial>> search) {
     List<Partial> partials = search.apply(this);

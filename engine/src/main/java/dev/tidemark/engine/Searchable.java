@@ -12,8 +12,12 @@ public interface Searchable {
    */
   Partial search(Query query, ShardSet shards, long deadlineNanos);
 
-  /** The same, for an engine that takes what it builds from {@code heap} as it goes. */
-  default Partial search(Query query, ShardSet shards, Deadline deadline, HeapAllowance heap) {
+  /**
+   * The same, for an engine that takes what it builds from {@code heap} as it goes, and may split
+   * its work.
+   */
+  default Partial search(
+      Query query, ShardSet shards, Deadline deadline, HeapAllowance heap, IdleCores cores) {
     return search(query, shards, deadline.nanos());
   }
 }

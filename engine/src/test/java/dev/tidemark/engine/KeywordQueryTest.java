@@ -31,7 +31,13 @@ class KeywordQueryTest extends ShelfTest {
     Slice slice = shelf.slice();
     Query query = Query.compile(shelf.spec(), OAK);
     Runnable withLittleHeap =
-        () -> slice.search(query, query.shards(), Shelf::noDeadline, new HeapAllowance(1 << 20));
+        () ->
+            slice.search(
+                query,
+                query.shards(),
+                Shelf::noDeadline,
+                new HeapAllowance(1 << 20),
+                IdleCores.NONE);
 
     assertThatThrownBy(withLittleHeap::run).isInstanceOf(HeapAllowance.Exceeded.class);
     assertThat(shelf.search(slice, OAK).total()).isEqualTo(100);

@@ -67,7 +67,12 @@ class PartsTest extends ShelfTest {
     return parts.stream()
         .map(
             part ->
-                queries.search(part, query.shards(), Shelf::noDeadline, HeapAllowance.unlimited()))
+                queries.search(
+                    part,
+                    query.shards(),
+                    Shelf::noDeadline,
+                    HeapAllowance.unlimited(),
+                    IdleCores.NONE))
         .reduce(queries::add)
         .orElseThrow();
   }

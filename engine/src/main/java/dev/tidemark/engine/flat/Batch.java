@@ -14,8 +14,10 @@ final class Batch {
   final float[] scores = new float[CAPACITY];
   int found;
 
-  /** Any list may overwrite it. */
+  /** Any list may overwrite these. */
   final int[] scratch = new int[CAPACITY + 1];
+
+  final int[] lengths = new int[CAPACITY];
 
   private RowSet all = new RowSet();
   private int nextWord;

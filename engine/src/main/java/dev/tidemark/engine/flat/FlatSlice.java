@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
+import dev.tidemark.engine.IdleCores;
 import dev.tidemark.engine.LiveRows;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.Partial;
@@ -69,8 +70,9 @@ final class FlatSlice implements Slice {
   }
 
   @Override
-  public Partial search(Query query, ShardSet asked, Deadline deadline, HeapAllowance heap) {
-    return all.search(query, asked, deadline, heap);
+  public Partial search(
+      Query query, ShardSet asked, Deadline deadline, HeapAllowance heap, IdleCores cores) {
+    return all.search(query, asked, deadline, heap, cores);
   }
 
   @Override

@@ -59,16 +59,18 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
       boolean urgent,
       int format) {
     var out = new ByteBuffersDataOutput();
+    if (label.settings() instanceof IndexSettings.Text text) {
+      int written = TextIndexWriter.write(out, text.fullName(), values, earlier, format);
+      return whole -> join(written, whole, out);
+    }
     try {
       switch (label.settings()) {
-        case IndexSettings.Opaque _ -> throw new InvalidObjectException("an opaque index");
-        case IndexSettings.Text text ->
-            TextIndexWriter.write(out, text.fullName(), values, earlier, format);
         case IndexSettings.Vector vector when format == FORMAT_2 ->
             LuceneVectorIndex.write(out, vector, values, VectorIndex.wantsGraph(label, urgent));
         case IndexSettings.Vector vector ->
             FlatVectorIndex.write(
                 out, vector, values, label.field(), VectorIndex.wantsGraph(label, urgent));
+        default -> throw new InvalidObjectException("an opaque index");
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

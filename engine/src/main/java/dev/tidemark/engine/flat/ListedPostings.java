@@ -47,11 +47,15 @@ final class ListedPostings implements PostingList {
 
   @Override
   public void score(Batch batch) {
-    batch.found = unscored.seek(batch.rows[0]) < batch.end() ? find(batch) : 0;
-    for (int i = 0; i < batch.found; i++) {
-      int row = rows.get(batch.scratch[i]);
-      batch.places[i] = batch.placeOf(row);
-      batch.scores[i] = norms.score(repeats.get(batch.scratch[i]), lengths.get(row));
+    int found = unscored.seek(batch.rows[0]) < batch.end() ? find(batch) : 0;
+    batch.found = found;
+    // In loops of their own, the reads wait for memory together.
+    rows.gather(batch.scratch, 0, found, batch.places);
+    repeats.gather(batch.scratch, 0, found, batch.scratch);
+    lengths.gather(batch.places, 0, found, batch.lengths);
+    for (int i = 0; i < found; i++) {
+      batch.places[i] = batch.placeOf(batch.places[i]);
+      batch.scores[i] = norms.score(batch.scratch[i], batch.lengths[i]);
     }
   }
 

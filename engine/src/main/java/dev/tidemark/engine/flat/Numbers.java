@@ -122,6 +122,21 @@ final class Numbers {
         .get(into, 0, longs);
   }
 
+  /** Sets the bit of each of the first {@code count} numbers. See {@link #gather} for the loops. */
+  void setBits(int count, long[] bits) {
+    if (bytes instanceof MappedByteBuffer mapped && indexMask == 0) {
+      int first = endOf(0) - Integer.BYTES;
+      for (int i = 0; i < count; i++) {
+        int number = narrowed(mapped.getInt(first + width * i));
+        bits[number >>> 6] |= 1L << number;
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        bits[get(i) >>> 6] |= 1L << get(i);
+      }
+    }
+  }
+
   /** Reads a run of neighbours. */
   void read(int from, int count, int[] into, int at) {
     for (int i = 0; i < count; i++) {

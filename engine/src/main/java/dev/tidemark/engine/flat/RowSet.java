@@ -29,9 +29,7 @@ final class RowSet {
   }
 
   void addAll(Numbers rows, int count) {
-    for (int i = 0; i < count; i++) {
-      add(rows.get(i));
-    }
+    rows.setBits(count, words);
   }
 
   void addAll(RowSet other) {
@@ -51,9 +49,16 @@ final class RowSet {
   }
 
   void addRange(int from, int to) {
-    for (int row = from; row < to; row = (row | (Long.SIZE - 1)) + 1) {
-      long before = to - (row & -Long.SIZE) >= Long.SIZE ? -1L : (1L << to) - 1;
-      words[row >>> 6] |= before & (-1L << row);
+    if (from < to) {
+      int first = from >>> 6;
+      int last = (to - 1) >>> 6;
+      long head = -1L << from;
+      long tail = -1L >>> -to;
+      words[first] |= first == last ? head & tail : head;
+      if (first < last) {
+        Arrays.fill(words, first + 1, last, -1L);
+        words[last] |= tail;
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import dev.tidemark.api.ShardView;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
+import dev.tidemark.engine.IdleCores;
 import dev.tidemark.engine.Neighbours;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.Partial;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 
 /** What a search visits: all the segments of a slice, or some of them. */
@@ -76,11 +78,12 @@ final class Segments implements Searchable {
 
   @Override
   public Partial search(Query query, ShardSet asked, long deadlineNanos) {
-    return search(query, asked, () -> deadlineNanos, HeapAllowance.unlimited());
+    return search(query, asked, () -> deadlineNanos, HeapAllowance.unlimited(), IdleCores.NONE);
   }
 
   @Override
-  public Partial search(Query query, ShardSet asked, Deadline deadline, HeapAllowance heap) {
+  public Partial search(
+      Query query, ShardSet asked, Deadline deadline, HeapAllowance heap, IdleCores cores) {
     if (!shards.containsAll(asked)) {
       throw new TidemarkException(
           ErrorCode.VIEW_NOT_HELD, "this slice lacks shards " + asked.minus(shards));
@@ -88,17 +91,35 @@ final class Segments implements Searchable {
     return switch (query.loosening().round()) {
       case NEIGHBOURS -> {
         List<Filter> filters = query.request().filter();
-        Partial ofAll = visit(query.forNeighbours(List.of()), asked, deadline, heap);
+        Partial ofAll = visit(query.forNeighbours(List.of()), asked, deadline, heap, cores);
         Partial passing =
-            filters.isEmpty() ? ofAll : visit(query.forNeighbours(filters), asked, deadline, heap);
+            filters.isEmpty()
+                ? ofAll
+                : visit(query.forNeighbours(filters), asked, deadline, heap, cores);
         yield new Partial(asked, Census.of(Neighbours.of(ofAll, passing)), List.of(), List.of());
       }
-      case NEAREST_PASSING -> visit(query.forNearestPassing(), asked, deadline, heap);
-      default -> visit(query, asked, deadline, heap);
+      case NEAREST_PASSING -> visit(query.forNearestPassing(), asked, deadline, heap, cores);
+      default -> visit(query, asked, deadline, heap, cores);
     };
   }
 
-  private Partial visit(Query query, ShardSet asked, Deadline deadline, HeapAllowance heap) {
+  private Partial visit(
+      Query query, ShardSet asked, Deadline deadline, HeapAllowance heap, IdleCores cores) {
+    if (cores.equals(IdleCores.NONE)) {
+      int[] next = {0};
+      return visit(query, asked, () -> next[0]++, deadline, heap);
+    }
+    SplitSearch.Share share = (next, until, within) -> visit(query, asked, next, until, within);
+    List<Partial> parts = new SplitSearch(segments, cores, share).run(deadline, heap);
+    Partial sum = parts.getFirst();
+    for (Partial part : parts.subList(1, parts.size())) {
+      sum = query.add(sum, part);
+    }
+    return sum;
+  }
+
+  private Partial visit(
+      Query query, ShardSet asked, IntSupplier next, Deadline deadline, HeapAllowance heap) {
     ShardSet wanted = asked.intersection(query.shards());
     var keywords = new KeywordWords(this, vocabulary.cache, heap);
     SegmentSearch search =
@@ -109,7 +130,7 @@ final class Segments implements Searchable {
     search.prefetch(segments);
     var read = new ArrayList<Piece>();
     try {
-      for (int s = 0; s < dead.length; s++) {
+      for (int s = next.getAsInt(); s < dead.length; s = next.getAsInt()) {
         OpenSegment segment = segments.get(s);
         if (segment.piece.shards().intersects(wanted)) {
           search.visit(segment, segment.piece.shards().intersection(wanted), dead[s]);

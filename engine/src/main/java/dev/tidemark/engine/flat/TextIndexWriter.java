@@ -24,12 +24,14 @@ final class TextIndexWriter {
   private static final int FEWEST_GUIDED_ROWS = 1_024;
   private static final int FEWEST_URGENT_GUIDED_ROWS = 16_384;
 
-  /** The guides of format 6 stop short of adding one part in this many to what format 3 takes. */
-  private static final int GUIDES_SHARE = 4;
+  /** What the guides of format 6 aim to add to the size in format 3 at most, and what they may. */
+  private static final double USUAL_GUIDES_SHARE = 0.22;
+
+  private static final double MOST_GUIDES_SHARE = 0.25;
 
   private final Analysis analysis;
   private final TextTerms analysed;
-  private final int format;
+  private int format;
   private final boolean format2;
   private final int rowWidth;
   private final Distinct terms;
@@ -73,8 +75,13 @@ final class TextIndexWriter {
     return label.rowCount() >= (urgent ? FEWEST_URGENT_GUIDED_ROWS : FEWEST_GUIDED_ROWS);
   }
 
-  /** Each of {@code texts} is a string, a list of them, or null. */
-  static void write(
+  /**
+   * Writes into an empty {@code out}, and returns the format. That is 3 in place of 6 if even the
+   * least guides would be too large, as when nearly every term is short, rare and has a stem.
+   *
+   * @param texts each is a string, a list of them, or null
+   */
+  static int write(
       ByteBuffersDataOutput out,
       String analyzer,
       List<@Nullable Object> texts,
@@ -90,9 +97,12 @@ final class TextIndexWriter {
       }
     }
     writer.write(out);
-    if (format == IndexObject.FORMAT_6) {
-      writer.addGuides(out);
+    if (format == IndexObject.FORMAT_6 && !writer.addGuides(out)) {
+      out.reset();
+      writer.format = IndexObject.FORMAT;
+      writer.write(out);
     }
+    return writer.format;
   }
 
   /** An index on the heap of the words of a keyword's values, whose row 0 is ordinal 1. */
@@ -224,10 +234,14 @@ final class TextIndexWriter {
     }
   }
 
-  private void addGuides(ByteBuffersDataOutput out) {
+  /** Says whether they keep to their share. */
+  private boolean addGuides(ByteBuffersDataOutput out) {
     TextIndex index = read(out);
-    long inFormat3 = out.size() + (long) Integer.BYTES * index.size();
-    long most = inFormat3 + inFormat3 / GUIDES_SHARE;
+    int length = index.termsLength();
+    long savedByTerm =
+        Integer.BYTES + (long) Numbers.widthOf(length) - TextIndex.placeWidth(length, format);
+    long inFormat3 = out.size() + savedByTerm * index.size();
+    long most = (long) (inFormat3 * (1 + USUAL_GUIDES_SHARE));
     var slots = new TermSlots.Writer();
     for (int t = 0; t < index.size(); t++) {
       byte[] term = index.term(t);
@@ -241,6 +255,7 @@ final class TextIndexWriter {
     slots.write(out, index.termsLength());
     TermTrie.write(out, index, (most - out.size()) * 3 / 4);
     PrefixLists.write(out, index, analysis, most - out.size());
+    return out.size() <= inFormat3 * (1 + MOST_GUIDES_SHARE);
   }
 
   /** Puts a term's count and text, and returns where they end. */

@@ -2,8 +2,10 @@ package dev.tidemark.node.search;
 
 import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
+import dev.tidemark.engine.IdleCores;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The limits of one attempt at a search, which is made on the thread that runs it.
@@ -28,9 +30,41 @@ final class Attempt implements Deadline {
    */
   private long dueNanos;
 
+  private IdleCores idleCores = IdleCores.NONE;
+
+  /** The CPU time of the threads that help it, as of their last segment. */
+  private final AtomicLong helpedNanos = new AtomicLong();
+
   /** One that may take until the search's own deadline. */
   Attempt(long deadlineNanos, HeapAllowance heap) {
     this(deadlineNanos, Long.MAX_VALUE, heap);
+  }
+
+  /** One that a pool runs, and may help with its spare threads. */
+  static Attempt inPool(SearchPool pool, String collection, long deadlineNanos, long heapBytes) {
+    var attempt = new Attempt(deadlineNanos, new HeapAllowance(heapBytes));
+    long startNanos = System.nanoTime();
+    attempt.idleCores =
+        (most, job) -> {
+          // If it has had to wait for a core, other processes use those that seem spare.
+          if (2 * attempt.cpuNanos() > System.nanoTime() - startNanos) {
+            pool.lend(collection, most, () -> attempt.help(job, pool, heapBytes));
+          }
+        };
+    return attempt;
+  }
+
+  private void help(IdleCores.Job job, SearchPool pool, long heapBytes) {
+    var own = new Attempt(deadlineNanos, new HeapAllowance(heapBytes));
+    var counted = new AtomicLong();
+    job.run(
+        own,
+        own.heap,
+        () -> {
+          long nanos = own.cpuNanos();
+          helpedNanos.addAndGet(nanos - counted.getAndSet(nanos));
+          return pool.spareThreads() >= 0;
+        });
   }
 
   /** One turn on an event loop. */
@@ -47,8 +81,12 @@ final class Attempt implements Deadline {
     allow(turnNanos, System.nanoTime());
   }
 
+  IdleCores idleCores() {
+    return idleCores;
+  }
+
   long cpuNanos() {
-    return CPU.getCurrentThreadCpuTime() - startCpuNanos;
+    return CPU.getCurrentThreadCpuTime() - startCpuNanos + helpedNanos.get();
   }
 
   @Override

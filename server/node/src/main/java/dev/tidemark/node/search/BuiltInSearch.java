@@ -47,7 +47,8 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
         PinnedSnapshot<View> held = work.slices().get(i);
         ShardSet shards = work.views().get(i).shards();
         Slice slice = ((View.InProcess) held.opened()).slice();
-        List<Partial> found = queries.search(slice, shards, attempt, attempt.heap);
+        List<Partial> found =
+            queries.search(slice, shards, attempt, attempt.heap, attempt.idleCores());
         parts.add(
             held.part(work.ask().node(), shards, ShardResult.of(found, work.ask().forPeer())));
       }

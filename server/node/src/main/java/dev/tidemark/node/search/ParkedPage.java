@@ -3,6 +3,7 @@ package dev.tidemark.node.search;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.keeper.PageReader;
 import dev.tidemark.core.keeper.ParkedSlice;
+import dev.tidemark.engine.IdleCores;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Queries;
 import dev.tidemark.model.ErrorCode;
@@ -62,7 +63,11 @@ final class ParkedPage implements PageReader {
                               ((BuiltInSearch) ask.compile().apply(slice.spec())).queries();
                           List<Partial> more =
                               queries.search(
-                                  opener.apply(attempt.heap), shards, attempt, attempt.heap);
+                                  opener.apply(attempt.heap),
+                                  shards,
+                                  attempt,
+                                  attempt.heap,
+                                  IdleCores.NONE);
                           found = found == null ? more : queries.add(found, more);
                           return last
                               ? Optional.of(ShardResult.of(found, ask.forPeer()))

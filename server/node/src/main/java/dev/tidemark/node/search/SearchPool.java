@@ -2,6 +2,7 @@ package dev.tidemark.node.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -30,6 +31,9 @@ final class SearchPool implements AutoCloseable {
 
   /** The queue's size, for a look without the lock. */
   private volatile int queued;
+
+  /** How many threads are working. It is changed under the lock, and read without. */
+  private final AtomicInteger running = new AtomicInteger();
 
   private boolean closed;
 
@@ -61,6 +65,24 @@ final class SearchPool implements AutoCloseable {
   /** Queues the last step of a search ahead of its collection's others. */
   void finish(String collection, Runnable work) {
     enqueue(() -> queue.addFirst(collection, work, 1));
+  }
+
+  /** Runs {@code work} on at most so many of the {@link #spareThreads}. */
+  void lend(String collection, int most, Runnable work) {
+    enqueue(
+        () -> {
+          for (int left = Math.min(most, spareThreads()); left > 0; left--) {
+            queue.addLast(collection, work, 1);
+          }
+        });
+  }
+
+  /**
+   * How many more threads may help running searches, or less than 0 if some should stop. Nearly
+   * half the cores are left to the event loops, whose searches the pool does not see.
+   */
+  int spareThreads() {
+    return cores / 2 + 1 - running.get() - queued;
   }
 
   boolean ownsCurrentThread() {
@@ -136,12 +158,14 @@ final class SearchPool implements AutoCloseable {
   private void runNext(FairQueue.Tenant<Runnable> tenant) {
     Runnable task = queue.start(tenant);
     queueChanged();
+    running.incrementAndGet();
     lock.unlock();
     long startNanos = System.nanoTime();
     try {
       task.run();
     } finally {
       lock.lock();
+      running.decrementAndGet();
       queue.finished(tenant, System.nanoTime() - startNanos);
     }
   }

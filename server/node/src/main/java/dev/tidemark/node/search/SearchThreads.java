@@ -67,7 +67,7 @@ public final class SearchThreads implements AutoCloseable {
       }
     }
     return CompletableFuture.supplyAsync(
-            () -> search.apply(new Attempt(deadlineNanos, new HeapAllowance(allowedBytes))),
+            () -> search.apply(Attempt.inPool(pool, collection, deadlineNanos, allowedBytes)),
             task -> pool.submit(collection, usualMicros, task))
         .exceptionallyCompose(
             failure ->

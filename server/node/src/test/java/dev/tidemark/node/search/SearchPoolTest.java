@@ -30,6 +30,30 @@ class SearchPoolTest {
   }
 
   @Test
+  void helpersTakeOnlySpareThreadsAndAreToldWhenASearchNeedsOne() {
+    var release = new CompletableFuture<Void>();
+    var ran = new Semaphore(0);
+    Runnable held =
+        () -> {
+          ran.release();
+          release.join();
+        };
+    try (var wide = new SearchPool("wide", 8)) {
+      try {
+        wide.submit("heavy", 0, held);
+        wide.lend("heavy", 7, held);
+        ran.acquireUninterruptibly(5);
+        assertThat(wide.spareThreads()).isZero();
+        wide.submit("light", 0, held);
+        ran.acquireUninterruptibly();
+        assertThat(wide.spareThreads()).isNegative();
+      } finally {
+        release.complete(null);
+      }
+    }
+  }
+
+  @Test
   void aCollectionThatFloodsThePoolHasNoRoomWhileItsNeighbourIsServed() {
     var neighbour =
         CompletableFuture.supplyAsync(() -> "served", task -> pool.submit("quiet", 0, task));
