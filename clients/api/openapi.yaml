@@ -1773,9 +1773,10 @@ components:
         kind:
           type: string
           enum:
-            [cell_down, no_worker, no_room, over_quota, blocked, backlog, coordinator_down,
-             node_down, warning, copy_missing, lagging, slow_freshness]
-        subkind: {type: string, description: "Of a warning: `writes_failing`, `writes_unanswered` or `jobs_failing`. Later releases may add others."}
+            [cell_down, no_worker, writes_failing, no_room, over_quota, blocked, backlog,
+             writes_unanswered, coordinator_down, node_down, jobs_failing, warning, copy_missing,
+             lagging, slow_freshness]
+          description: Later releases may add kinds. Treat one that you do not know as a warning.
         subject: {type: string, description: "The collection, process or cell that it is about, or empty."}
         message: {type: string}
         remedy: {type: string, description: What would help.}

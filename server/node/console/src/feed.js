@@ -27,14 +27,6 @@ const exactly = (_, value, context) =>
   Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
 
 /**
- * The console knows a problem by its subkind, where it has one.
- *
- * @param {string} _
- * @param {any} value
- */
-const bySubkind = (_, value) => (value?.subkind ? { ...value, kind: value.subkind } : value);
-
-/**
  * One status call, made again and again while the page is visible. It keeps its last answer
  * through a failure, since that is when an operator wants it.
  *
@@ -94,7 +86,7 @@ export async function ask(path, body) {
         path.startsWith("v1/collections/") ? TIMEOUT_MS : OVERVIEW_TIMEOUT_MS,
       ),
     });
-    const reply = JSON.parse(await response.text(), body ? exactly : bySubkind);
+    const reply = JSON.parse(await response.text(), body ? exactly : undefined);
     return response.ok ? { value: reply } : { error: reply.error };
   } catch {
     const message = `the node at ${location.host} does not answer, though others may`;

@@ -1,12 +1,10 @@
 package dev.tidemark.model.status;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Something that an operator should know is wrong. Status, explain, the console, the metrics and
@@ -19,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 public record Problem(Kind kind, String subject, String message, String remedy) {
 
   private static final double SLOW_MS = 1_000;
-  private static final List<Kind> SUBKINDS =
-      List.of(Kind.WRITES_FAILING, Kind.WRITES_UNANSWERED, Kind.JOBS_FAILING);
 
   /** The most serious first. */
   public enum Kind {
@@ -54,34 +50,12 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
     public String code() {
       return name().toLowerCase(Locale.ROOT);
     }
-  }
 
-  /**
-   * A problem in JSON. The Java client of 0.4.0 fails on a kind that it does not know, so a newer
-   * one is a warning with a {@code subkind}. That is text, which a reader may pass over.
-   */
-  record Written(
-      Kind kind,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String subkind,
-      String subject,
-      String message,
-      String remedy) {}
-
-  @JsonValue
-  Written written() {
-    return SUBKINDS.contains(kind)
-        ? new Written(Kind.WARNING, kind.code(), subject, message, remedy)
-        : new Written(kind, null, subject, message, remedy);
-  }
-
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static Problem read(Written it) {
-    Kind kind =
-        SUBKINDS.stream()
-            .filter(each -> each.code().equals(it.subkind()))
-            .findAny()
-            .orElse(it.kind());
-    return new Problem(kind, it.subject(), it.message(), it.remedy());
+    /** A kind that a later release adds is read as a warning. */
+    @JsonCreator
+    static Kind of(String code) {
+      return Stream.of(values()).filter(it -> it.code().equals(code)).findAny().orElse(WARNING);
+    }
   }
 
   /** One problem if a collection's last minute was slow, and otherwise none. */
