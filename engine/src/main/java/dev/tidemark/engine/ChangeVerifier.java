@@ -83,15 +83,7 @@ final class ChangeVerifier {
     SealedRow wanted;
     try {
       Step.unpack(row.steps(), 0).forEach(step -> lines.add(parser.storedLine(step.line())));
-      // A pipeline of 0.4.0 spells days out, which takes a condition past the limits.
-      boolean limited = row.hasConditionAsWritten();
-      for (Row line : lines) {
-        if (limited) {
-          parser.check(line.edit().condition());
-        } else {
-          line.edit().condition().forEach(filter -> filter.check(spec));
-        }
-      }
+      lines.forEach(line -> parser.check(line.edit().condition()));
       if (row.mark().kind() == RowMark.Kind.REWRITTEN) {
         lines.add(Row.deleteOf(row.idText()));
         lines.add(lineOf(row));
@@ -107,12 +99,10 @@ final class ChangeVerifier {
     require(
         lines.stream().allMatch(line -> line.id().equals(row.idText()))
             && wanted.mark().equals(row.mark())
-            && (Arrays.equals(wanted.steps(), row.steps())
-                || Arrays.equals(Step.packedEarlier(wanted, true), row.steps())
-                || Arrays.equals(Step.unbounded(wanted), row.steps()))
+            && Arrays.equals(wanted.steps(), row.steps())
             && wanted.isDelete() == row.isDelete()
             && (!revised || Math.abs(rules.age() - epoch) < LastRevision.KEPT_EPOCHS / 4),
-        "the edits of id %s are not those of a recent write",
+        "the edits of id %s are not those of a recent write by a builder of release 0.5.0 or later",
         Checks.quote(row.idText()));
   }
 

@@ -32,11 +32,6 @@ public record SealedRow(
     return fields == null;
   }
 
-  /** Whether any of its steps has a condition that is saved as its caller wrote it. */
-  boolean hasConditionAsWritten() {
-    return steps.length > 0 && Step.unpack(steps, seal).stream().anyMatch(Step::asWritten);
-  }
-
   /** Whether 0.4.0 would take it for something else. */
   public boolean isNewInFormat5() {
     return mark.kind() == RowMark.Kind.REWRITTEN

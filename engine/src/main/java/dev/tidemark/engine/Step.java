@@ -61,28 +61,6 @@ record Step(long seal, RowMark mark, boolean deletes, Bound bound, boolean asWri
     return new Step(newSeal, mark, deletes, bound, asWritten, newLine);
   }
 
-  /** A row's steps as 0.3.0 packs them. */
-  static byte[] unbounded(SealedRow row) {
-    return packedEarlier(row, false);
-  }
-
-  /** A row's steps as 0.4.0 packs them, or 0.3.0 if there are no {@code bounds}. */
-  static byte[] packedEarlier(SealedRow row, boolean bounds) {
-    List<Step> steps =
-        unpack(row.steps(), row.seal()).stream()
-            .map(
-                step ->
-                    new Step(
-                        step.seal,
-                        step.mark,
-                        step.deletes,
-                        bounds && step.bound != Bound.NONE ? Bound.PRINTED : Bound.NONE,
-                        false,
-                        step.line))
-            .toList();
-    return steps.isEmpty() ? row.steps() : pack(row.shard(), row.id(), steps).steps();
-  }
-
   /** The row that holds {@code steps}, which are in order. */
   static SealedRow pack(int shard, byte[] id, List<Step> steps) {
     var out = new ByteBuffersDataOutput();

@@ -8,7 +8,6 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.model.BuildRules;
-import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,10 +126,8 @@ class DefinitionTest extends ShelfTest {
     SealedRow row =
         SealRows.of(rows("{'id':'a','_patch':true,'notes':'elm %s'}".formatted(half)), shelf.rules)
             .getFirst();
-    var old =
-        new SealedRow(row.shard(), row.id(), row.seal(), null, row.mark(), Step.unbounded(row));
+    SealedRow old = EarlierSteps.unmeasured(row);
     List<Content> saved = shelf.upload(List.of(shelf.builder().build(List.of(old), true)));
-    shelf.builder().verify(new Change.Seal(saved), _ -> Optional.empty(), shelf::read);
     var seals = new ArrayList<>(shelf.add(saved, Segment.Origin.SEAL));
     seals.addAll(shelf.seal(rows("{'id':'a','_patch':true,'brand':'ash'}")));
     seals.addAll(shelf.seal(rows("{'id':'a','_patch':true,'brand':'walnut'}")));

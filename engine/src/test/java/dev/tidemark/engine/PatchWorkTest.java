@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.api.Limits;
@@ -75,11 +76,13 @@ class PatchWorkTest extends EditingTest {
     var seals = new ArrayList<>(shelf.seal(rows(row)));
     String patch = "{'id':'a','_patch':true,'notes':'elm" + " ".repeat(room + over) + "'}";
     SealedRow now = SealRows.of(rows(patch), shelf.rules).getFirst();
-    var old =
-        new SealedRow(
-            now.shard(), now.id(), now.seal(), null, now.mark(), Step.packedEarlier(now, true));
+    SealedRow old = EarlierSteps.measuredAsPrinted(now);
     List<Content> saved = shelf.upload(List.of(shelf.builder().build(List.of(old), true)));
-    shelf.builder().verify(new Change.Seal(saved), _ -> Optional.empty(), shelf::read);
+    assertThatThrownBy(
+            () ->
+                shelf.builder().verify(new Change.Seal(saved), _ -> Optional.empty(), shelf::read))
+        .as("a new seal of that kind")
+        .hasMessageContaining("0.5.0 or later");
     seals.addAll(shelf.add(saved, Segment.Origin.SEAL));
     if (folded) {
       shelf.fold(seals);

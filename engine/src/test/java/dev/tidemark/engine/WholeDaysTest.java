@@ -147,8 +147,7 @@ class WholeDaysTest extends ShelfTest {
 
   private void saveAsAnEarlierRelease(String id, Filter condition) {
     SealedRow row = SealRows.of(List.of(deleteOf(id, condition)), shelf.rules).getFirst();
-    var old =
-        new SealedRow(row.shard(), row.id(), row.seal(), null, row.mark(), Step.unbounded(row));
+    SealedRow old = EarlierSteps.unmeasured(row);
     shelf.add(
         shelf.upload(List.of(shelf.builder().build(List.of(old), true))), Segment.Origin.SEAL);
   }
