@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,8 +27,7 @@ final class Input implements RowReader, Closeable {
 
   private static final Pattern XML = Pattern.compile("<[?!\\p{L}]");
 
-  private static final byte[] GZIP = {0x1f, (byte) 0x8b};
-  private static final byte[] ZIP = {'P', 'K', 3, 4};
+  private static final String GZIP = "\037\213";
 
   private final Counted bytes;
   private final RowReader rows;
@@ -142,10 +140,11 @@ final class Input implements RowReader, Closeable {
 
   private static InputStream unzip(InputStream stream) throws IOException {
     var buffered = new BufferedInputStream(stream);
-    if (startsWith(buffered, ZIP)) {
-      throw new ImportException("this is a workbook or a zip archive: save the sheet as CSV");
+    if (OtherFormats.startsWith(buffered, GZIP)) {
+      buffered = new BufferedInputStream(gunzip(buffered));
     }
-    return startsWith(buffered, GZIP) ? gunzip(buffered) : buffered;
+    OtherFormats.refuse(buffered);
+    return buffered;
   }
 
   /** The JDK's reader takes a later member's damaged header for the end. */
@@ -154,13 +153,6 @@ final class Input implements RowReader, Closeable {
         .setInputStream(stream)
         .setDecompressConcatenated(true)
         .get();
-  }
-
-  private static boolean startsWith(BufferedInputStream stream, byte[] magic) throws IOException {
-    stream.mark(magic.length);
-    byte[] start = stream.readNBytes(magic.length);
-    stream.reset();
-    return Arrays.equals(start, magic);
   }
 
   /** Passes over a byte-order mark, and returns up to the first line of text, unconsumed. */

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
@@ -76,6 +78,22 @@ class RowSourceTest {
         arguments("{\"id\":\"1\"}\n7\n", "line 2: expected a JSON object"),
         arguments("id,title\n4.00638E+12,a\n", "line 2: a spreadsheet has rounded the id"),
         arguments("PK\u0003\u0004", "this is a workbook"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "504152311504150000, a Parquet file",
+    "4152524f57310000ff, an Arrow file",
+    "4f626a010416617672, an Avro file",
+    "53514c69746520666f726d617420330010, an SQLite database",
+    "d0cf11e0a1b11ae100, a workbook",
+    "28b52ffd2405290000, compressed with Zstandard",
+    "fd377a585a000004e6, compressed with xz",
+    "425a683931415926535900, compressed with bzip2"
+  })
+  void aFileThatIsNoTextIsCalledWhatItIs(String start, String name) {
+    assertThatThrownBy(() -> read(HexFormat.of().parseHex(start)))
+        .hasMessageStartingWith("this is " + name);
   }
 
   @ParameterizedTest(name = "{1}")
