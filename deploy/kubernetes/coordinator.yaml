@@ -91,5 +91,7 @@ kind: PodDisruptionBudget
 metadata: {name: coordinator}
 spec:
   maxUnavailable: 1
+  # Otherwise two pods that are not ready could never be restarted.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app.kubernetes.io/name: tidemark, app.kubernetes.io/component: coordinator}

@@ -1,4 +1,4 @@
-# A pod's memory is --memory, the heap and 1 GiB. Its volume is a cache of twice --memory.
+# A pod's memory is --memory, the heap and 1 GiB. Its volume is twice --memory, and --pin-disk.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: node}
@@ -48,6 +48,7 @@ spec:
             - --coordinators=coordinator-0.$(PEERS):7410,coordinator-1.$(PEERS):7410,coordinator-2.$(PEERS):7410
             - --machine=$(MACHINE)
             - --memory=8g
+            - --pin-disk=16g
             - --cores=4
             - --tokens=/etc/tidemark/tokens/tokens.json
           envFrom:
@@ -95,12 +96,14 @@ spec:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: 16Gi}}
+        resources: {requests: {storage: 32Gi}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: node}
 spec:
   maxUnavailable: 1
+  # Otherwise two pods that are not ready could never be restarted.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app.kubernetes.io/name: tidemark, app.kubernetes.io/component: node}

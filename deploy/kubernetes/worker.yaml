@@ -84,5 +84,7 @@ kind: PodDisruptionBudget
 metadata: {name: worker}
 spec:
   maxUnavailable: 1
+  # Otherwise two pods that are not ready could never be restarted.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app.kubernetes.io/name: tidemark, app.kubernetes.io/component: worker}

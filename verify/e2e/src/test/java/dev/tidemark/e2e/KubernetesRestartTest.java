@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +24,7 @@ class KubernetesRestartTest {
       seen() { [[ -e $1 ]] || ! touch "$1"; }
       case "$3 $4" in
         'get statefulset') echo 0 ;;
-        'get pods') printf ':True c-0 old\\n:False c-1 old\\n:True c-2 old\\n' ;;
+        'get pods') printf ':True c-0 old\\n:False c-1 old\\n:%s c-2 old\\n' "$LAST_READY" ;;
         'create --raw')
           pod=$(basename "${5%/eviction}")
           grep -q "$pod" && seen "refused-$pod" && echo "evicted $pod" >>events ;;
@@ -36,13 +38,41 @@ class KubernetesRestartTest {
       """;
 
   @TempDir Path dir;
+  private String lastReady = "True";
 
   @ParameterizedTest
   @ValueSource(strings = {"coordinator", "node", "worker"})
   void noStatefulSetRollsByItself(String role) throws IOException {
     assertThat(MANIFESTS.resolve(role + ".yaml"))
         .content()
-        .contains("updateStrategy: {type: OnDelete}", "PodDisruptionBudget", "maxUnavailable: 1");
+        .contains(
+            "updateStrategy: {type: OnDelete}",
+            "PodDisruptionBudget",
+            "maxUnavailable: 1",
+            "unhealthyPodEvictionPolicy: AlwaysAllow");
+  }
+
+  @Test
+  void aNodeHasTheDiskThatTheManualAsksFor() throws IOException {
+    assertThat(ofNode("storage: (\\d+)Gi"))
+        .isGreaterThanOrEqualTo(2 * ofNode("--memory=(\\d+)g") + ofNode("--pin-disk=(\\d+)g"));
+  }
+
+  private static int ofNode(String number) throws IOException {
+    Matcher found =
+        Pattern.compile(number).matcher(Files.readString(MANIFESTS.resolve("node.yaml")));
+    assertThat(found.find()).as(number).isTrue();
+    return Integer.parseInt(found.group(1));
+  }
+
+  @Test
+  void podsThatAreDownDoNotWaitForEachOther() throws Exception {
+    lastReady = "False";
+
+    assertThat(restart("coordinator")).isZero();
+    assertThat(Files.readAllLines(dir.resolve("events")))
+        .containsExactly(
+            "evicted c-1", "evicted c-2", "back c-1", "back c-2", "evicted c-0", "back c-0");
   }
 
   @Test
@@ -69,6 +99,7 @@ class KubernetesRestartTest {
         new ProcessBuilder(MANIFESTS.resolve("restart").toString(), role).directory(dir.toFile());
     restart.environment().put("PATH", dir + ":" + System.getenv("PATH"));
     restart.environment().put("TIDEMARK_TOKEN", "secret");
+    restart.environment().put("LAST_READY", lastReady);
     return restart.start().waitFor();
   }
 
