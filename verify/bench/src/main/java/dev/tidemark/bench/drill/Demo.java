@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
  * and a crash go through. It is light enough for every answer to be checked against every row.
  */
 public record Demo(long seed, Consumer<String> narrator) {
+  private static final String SEARCH_FAILED = "search failed: ";
   private static final Duration CALM = Duration.ofSeconds(3);
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
@@ -52,14 +54,22 @@ public record Demo(long seed, Consumer<String> narrator) {
   /**
    * What came of it.
    *
+   * @param refusals how many of the {@code refused} searches had each cause
    * @param failures the guards that did not hold
    */
   public record Result(
-      boolean passed, long seed, long refused, long seals, Audit audit, List<Guard> failures) {
+      boolean passed,
+      long seed,
+      long refused,
+      Map<String, Long> refusals,
+      long seals,
+      Audit audit,
+      List<Guard> failures) {
     public String describe() {
       var text = new StringJoiner("\n", "\n", "");
       text.add("%,d seals were saved and served.".formatted(seals));
       text.add("%,d searches were refused.".formatted(refused));
+      refusals.forEach((why, count) -> text.add("  %,d: %s".formatted(count, why)));
       text.add(
           "%,d answers were checked against the record of writes, and %d were wrong."
               .formatted(audit.checked(), audit.wrongAnswers()));
@@ -80,7 +90,8 @@ public record Demo(long seed, Consumer<String> narrator) {
           "Loading %,d products into 3 collections, with 2 copies of each shard (seed %d)."
               .formatted(plan.allDatasets().stream().mapToLong(Dataset::rows).sum(), seed));
       List<Subject> subjects = benchmark.load(testbed);
-      Report report = new Run(testbed, plan, subjects, Instant.now(), _ -> {}).execute(new Tour());
+      Report report =
+          new Run(testbed, plan, subjects, Instant.now(), this::tellIfRefusal).execute(new Tour());
       // Segment counts need minutes to show a trend.
       List<Guard> failures =
           report.guards().stream()
@@ -91,10 +102,35 @@ public record Demo(long seed, Consumer<String> narrator) {
           failures.isEmpty(),
           seed,
           report.searches().all().unfinished(),
+          refusals(report.searches().all().unfinished(), report.counts()),
           report.count(Report.BATCHES_SERVED),
           report.audit(),
           failures);
     }
+  }
+
+  /** The run shows a few of its refusals, each with its message, as they happen. */
+  private void tellIfRefusal(String progress) {
+    if (progress.contains(SEARCH_FAILED)) {
+      narrator.accept("  One " + progress);
+    }
+  }
+
+  /** A search that has no error's code among the run's counts was never sent. */
+  static Map<String, Long> refusals(long refused, Map<String, Long> counts) {
+    var causes = new TreeMap<String, Long>();
+    counts.forEach(
+        (name, count) -> {
+          int at = name.indexOf(SEARCH_FAILED);
+          if (at >= 0) {
+            causes.merge(name.substring(at + SEARCH_FAILED.length()), count, Long::sum);
+          }
+        });
+    long unsent = refused - causes.values().stream().mapToLong(Long::longValue).sum();
+    if (unsent > 0) {
+      causes.put("not sent, since too many of the demo's searches were still waiting", unsent);
+    }
+    return causes;
   }
 
   private final class Tour implements Drill {
