@@ -16,4 +16,17 @@
 
 **Test.** `MisreadsTest.aJoinedHeaderIsKnownHoweverItIsSpelled` and `neitherEdgeOfTextThatIsSetApartJoinsNumbers`: six cases of each failed without the fix. `aRowMayHaveColumnsNamesAsValues` has the ordinary rows. 196 variants of three CSV files read as before.
 
-**Cost.** Checking 600,000 rows took 4.3 s against 3.5, as medians of three runs on a busy machine that ranged from 3.4 to 5.0. A row with the values `ID` and another column's name, and an id that starts with no digit, needs `--format csv`. A header that shares only the id's name in another place or case, or at most half of the other names, still cannot be told from a row. Such a file is also a valid table with that row, so no rule can be right for both: `aJoinedHeaderThatSharesFewNamesIsKnownToo` is expected to fail.
+**Cost.** Checking 600,000 rows took 4.3 s against 3.5, as medians of three runs on a busy machine that ranged from 3.4 to 5.0. A row with the values `ID` and another column's name, and an id that starts with no digit, needs `--format csv`.
+
+**What was left,** as a known issue of 0.5.0. A header that shares only the id's name in another place or case, or at most half of the other names, could not be told from a row. The argument was that such a file is also a valid table with that row, so that no rule can be right for both.
+
+**Verdict,** by a model that had not written that argument: it stands, but for fewer files than it claimed.
+
+- It stands at its core. `cat` leaves no mark, so two joined tables have the same bytes as one table with one more row. If every column holds words, any line may be a header, and the only rule that never misreads refuses every such table.
+- It overlooked that a refusal need not be right for both readings. It is enough that the refused row is rare and has a way on, which `--format csv` is. The test's own example, `sku,maker,title`, is such a case: hardly any product has the id `sku`.
+
+So `HeaderNames` now also knows the names that catalogues usually have. It refuses a line whose id is a name for ids and that has one more name, and a line that is mostly names, among them its id and a name for ids. Six more headers of `aJoinedHeaderIsKnownHoweverItIsSpelled` are refused by that, and `aRowMayHaveColumnsNamesAsValues` has four more rows that are not.
+
+To judge a line by how unlike its neighbours it is, such as an id without a digit, was weighed. It refuses `giftcard` among numbered products, and the answer would depend on the order of the rows.
+
+The rest is a limit, stated in [the manual](../../docs/import.md#what-it-reads). `aJoinedHeaderThatSharesFewNamesIsKnownToo` stays as its test, with `article,maker,title` in place of the example that is now refused.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The names of a table's columns, by which the header of a second table is told from a row. Taken
@@ -11,6 +12,14 @@ import java.util.stream.Collectors;
  */
 final class HeaderNames {
   private static final Pattern NO = Pattern.compile("(?i)\\s*no?\\s*");
+
+  /** What another table may call its ids, as {@link #bare} gives it. */
+  private static final Set<String> USUAL_IDS =
+      Set.of("id", "sku", "ean", "gtin", "upc", "isbn", "mpn", "asin", "productid", "itemid");
+
+  private static final List<Meaning> USUAL_COLUMNS =
+      List.of(
+          Meaning.CODE, Meaning.LABEL, Meaning.LIST, Meaning.PAGE, Meaning.PROSE, Meaning.AMOUNT);
 
   private final int idColumn;
   private final String idAsWritten;
@@ -27,7 +36,8 @@ final class HeaderNames {
             .map(name -> bare(name, Integer.MAX_VALUE))
             .filter(name -> !name.isEmpty())
             .collect(Collectors.toSet());
-    this.longest = names.stream().mapToInt(String::length).max().orElse(0);
+    this.longest =
+        Stream.concat(names.stream(), USUAL_IDS.stream()).mapToInt(String::length).max().orElse(0);
   }
 
   /**
@@ -39,9 +49,11 @@ final class HeaderNames {
     String itsId = idColumn < cells.size() ? cells.get(idColumn) : "";
     String idsName = null;
     boolean worded = false;
+    boolean namesIds = false;
     int others = 0;
     for (String cell : cells) {
       String name = bare(cell, longest);
+      namesIds |= USUAL_IDS.contains(name);
       if (name.equals(id)) {
         idsName = cell;
       } else if (names.contains(name)) {
@@ -51,8 +63,32 @@ final class HeaderNames {
     }
     int named = idsName != null ? others + 1 : worded ? others : 0;
     return itsId.equals(idAsWritten)
+        || (namesIds && hasUsualNames(cells, itsId))
         || (named > 1
             && (2 * named > cells.size() || (idsName != null && !mayBeAValue(idsName, itsId))));
+  }
+
+  /**
+   * A table from another source shares few names with this one, but has the usual ones, as in
+   * {@code sku,name,vendor}. Its line has a name where a row has its id. One more is enough if that
+   * is a name for ids. Otherwise it takes three in all, and most of the cells.
+   */
+  private boolean hasUsualNames(List<String> cells, String itsId) {
+    if (!isName(itsId)) {
+      return false;
+    }
+    long named =
+        cells.stream().filter(this::isName).map(cell -> bare(cell, longest)).distinct().count();
+    return USUAL_IDS.contains(bare(itsId, longest))
+        ? named > 1
+        : named > 2 && 2 * named > cells.size();
+  }
+
+  private boolean isName(String cell) {
+    String name = bare(cell, longest);
+    return names.contains(name)
+        ? !isNumber(name)
+        : USUAL_IDS.contains(name) || USUAL_COLUMNS.stream().anyMatch(usual -> usual.fits(cell));
   }
 
   /** An id's name can be a value too: No is an answer, and ID a state in a numbered row. */

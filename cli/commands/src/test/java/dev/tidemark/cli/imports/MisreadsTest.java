@@ -389,6 +389,12 @@ class MisreadsTest extends FilesTest {
         "id,café,thé                | sku,the\u0301,cafe\u0301",
         "id,title,2024              | 2025,id,title",
         "id,title,brand,1,2,3       | sku,brand,title,1,2,3",
+        "id,title,brand             | sku,maker,title",
+        "id,title,brand             | SKU,Name,Vendor",
+        "id,title,brand             | Product ID,Description,Finish",
+        "id,title,brand             | ID,name,maker",
+        "id,title,brand             | Name,EAN,Colour",
+        "ref,libellé,marque         | id,title,maker",
         "No,title                   | title,No",
         "No.,title,brand,colour     | brand,No.,material,finish",
         "id,$,%                     | sku,%,$"
@@ -413,6 +419,10 @@ class MisreadsTest extends FilesTest {
         "No.,name,type,inventory,blocked\nSP-1,Pot,Inventory,20,No\n",
         "No,name,role,manager,remote\nE-2,Bob,Manager,Cy,no\n",
         "N°,name,role,manager,remote\nE-2,Bob,Manager,Cy,N\n",
+        "code,name,capital\nID,Indonesia,Jakarta\n",
+        "key,en,de\nsku,SKU,Artikelnummer\n",
+        "key,en,de\nprice,Price,Preis\n",
+        "ref,title,kind,note\nA-1,Low price,ID,In stock\n",
         "id,#,%\na,-,-\n"
       })
   void aRowMayHaveColumnsNamesAsValues(String file) throws IOException {
@@ -420,9 +430,12 @@ class MisreadsTest extends FilesTest {
   }
 
   @Test
-  @KnownBug(id = "CLI-29", fails = "Expecting code to raise a throwable")
+  @KnownBug(
+      id = "CLI-29",
+      fails = "Expecting code to raise a throwable",
+      limit = "import.md#what-it-reads")
   void aJoinedHeaderThatSharesFewNamesIsKnownToo() {
-    assertThatThrownBy(() -> read("id,title,brand\na,Oak,Elm\nsku,maker,title\nb,Elm,Ash\n"))
+    assertThatThrownBy(() -> read("id,title,brand\na,Oak,Elm\narticle,maker,title\nb,Elm,Ash\n"))
         .hasMessageContaining("another file");
   }
 
