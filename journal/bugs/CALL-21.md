@@ -4,7 +4,7 @@
 
 **How it showed.** A caller hung up on a slow write, and at once sent a newer one to the same node on another connection. The old write undid the new one 24 times of 60.
 
-**Cause.** [CALL-19](CALL-19.md) made a call wait for the fences that are owed. But a fence was owed only once the old connection's event loop had seen it close, and another loop could admit the new call first. Most tests ran nodes with one loop. Reading the code for the rest of this kind found four more gaps:
+**Cause.** [CALL-19](CALL-19.md) made a call wait for the fences that are owed. But a fence was owed only once the old connection's event loop had seen it close, and another loop could admit the new call first. Chaos and the node's own tests ran with one loop, and no process test hung up and wrote again at once. Reading the code for the rest of this kind found four more gaps:
 
 - Fences were owed by name, so a publish did not wait for the fence of a write to its draft, nor a draft's write for its collection's.
 - A delete by filter searched for its rows before it waited. A write that had been hung up on could be saved after that search, and outlive the delete.
@@ -19,6 +19,6 @@
 | Poll every loop for every call. | It wakes idle loops, and one busy loop would hold up all collections. |
 | Move a collection's connections to one loop. | A connection serves many collections, and a busy collection would get one core. |
 
-**Test.** `HangUpTest` keeps the first call's loop busy while the second arrives, for seven pairs of calls. All seven fail without the poll, two with fences kept by name, and one without the delete's wait. `PassageTest` has the last two gaps. The nodes of the process tests and of chaos now have two loops, and the HTTP tests' server has four.
+**Test.** `HangUpTest` keeps the first call's loop busy while the second arrives, for seven pairs of calls. All seven fail without the poll, two with fences kept by name, and one without the delete's wait. `PassageTest` has the last two gaps. The nodes of all tests and of chaos now have at least two loops on any machine, and the HTTP tests' server has four.
 
 **Limit.** A node can wait only for a hang-up that has reached it. One that the network delivers after the next write is like [a write that a proxy holds up](CALL-9.md).

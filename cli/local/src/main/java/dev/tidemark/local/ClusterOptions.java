@@ -21,6 +21,7 @@ public final class ClusterOptions {
   private @Nullable String storeOfNodes;
   @Nullable Share share;
   @Nullable Release release;
+  int leastNodeCores = 2;
   boolean faultHooks;
   boolean eventLogs;
   final Map<String, Integer> wirePorts = new TreeMap<>();
@@ -110,6 +111,12 @@ public final class ClusterOptions {
   public ClusterOptions faultHooks(boolean on) {
     this.faultHooks = on;
     return eventLogs(on);
+  }
+
+  /** Nodes share the machine's cores equally, but each acts as if it had at least this many. */
+  public ClusterOptions leastNodeCores(int cores) {
+    leastNodeCores = cores;
+    return this;
   }
 
   /** Has every node record its loads and frees, which costs a write to disk for each. */

@@ -153,7 +153,9 @@ final class Commands {
     return switch (role) {
       case COORDINATOR -> limits(Math.min(cores, 4), 1L << 30);
       case WORKER -> limits(Math.min(cores, 8), 2L << 30);
-      case NODE -> limits(Math.max(2, cores / nodes), NODE_HEAP_ALLOWANCE + memoryBytes);
+      case NODE ->
+          limits(
+              Math.max(options.leastNodeCores, cores / nodes), NODE_HEAP_ALLOWANCE + memoryBytes);
     };
   }
 

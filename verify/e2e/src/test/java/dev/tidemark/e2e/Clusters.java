@@ -22,8 +22,8 @@ final class Clusters {
       // These processes live for seconds, too few for the optimising compiler to pay.
       options.jvmFlags(role, "-ea", "-XX:TieredStopAtLevel=1");
     }
-    // Two event loops, on any machine and for any number of nodes. One hides races.
-    return options.jvmFlags(Role.NODE, "-XX:ActiveProcessorCount=4");
+    // At least two event loops, on any machine and for any number of nodes. One hides races.
+    return options.leastNodeCores(4);
   }
 
   static Path emptyDir(String name) {
