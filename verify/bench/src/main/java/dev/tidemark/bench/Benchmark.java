@@ -17,6 +17,7 @@ import dev.tidemark.bench.workload.Workload;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,8 @@ public record Benchmark(
     var schedule = new Schedule(plan.workload(), startAt != null ? startAt : Instant.now());
     var sampler = new Sampler(schedule);
     sampler.watchProcesses(() -> pids);
-    return Report.ofResources(plan.seed(), plan.workload(), sampler.resources());
+    return Report.ofResources(
+        plan.seed(), plan.workload(), sampler.resources(), Map.of(), Map.of(), List.of());
   }
 
   private void saveRecord(List<Subject> subjects) {

@@ -5,6 +5,7 @@ import dev.tidemark.bench.Benchmark;
 import dev.tidemark.bench.machines.MachineRun;
 import dev.tidemark.bench.opensearch.OpenSearch;
 import dev.tidemark.bench.opensearch.PeerRun;
+import dev.tidemark.bench.prices.GeneratorCeiling;
 import dev.tidemark.bench.report.Plot;
 import dev.tidemark.bench.report.Point;
 import dev.tidemark.bench.report.Report;
@@ -17,6 +18,7 @@ import dev.tidemark.cli.Connection;
 import dev.tidemark.cli.Output;
 import dev.tidemark.cli.TopologyOptions;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.ClusterFile;
 import dev.tidemark.local.Share;
 import dev.tidemark.local.Trees;
 import java.io.IOException;
@@ -44,6 +46,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       BenchCommand.Show.class,
       BenchCommand.Watch.class,
+      BenchCommand.Ceiling.class,
       EngineBenchCommand.class,
       StorageBenchCommand.class,
       RelevanceBenchCommand.class,
@@ -67,7 +70,7 @@ final class BenchCommand implements Callable<Integer> {
       names = "--dir",
       description =
           "Keep its own cluster's data and logs here. Default: a temporary directory. With"
-              + " --topology, the --dir of 'up'.")
+              + " --topology or --url, the --dir of 'up'.")
   @Nullable Path dir;
 
   @Option(names = "--load-only", description = "Stop once the rows are loaded. Use with --record.")
@@ -87,7 +90,7 @@ final class BenchCommand implements Callable<Integer> {
     Benchmark benchmark = options.benchmark(output);
     output.note("seed " + benchmark.plan().seed());
     if (output.spec.commandLine().getParseResult().hasMatchedOption("--url")) {
-      return run(benchmark, Testbed.running(connection.urls, this::builder, options.pids));
+      return run(benchmark, Testbed.running(connection.urls, this::builder, pids(), dir));
     }
     Path home = dir != null ? dir : Files.createTempDirectory("tidemark-bench");
     try {
@@ -97,6 +100,13 @@ final class BenchCommand implements Callable<Integer> {
         Trees.delete(home);
       }
     }
+  }
+
+  /** The processes of a running cluster that are on this machine. */
+  private List<Long> pids() {
+    return dir == null || !options.pids.isEmpty() || !Files.exists(dir.resolve(ClusterFile.NAME))
+        ? options.pids
+        : ClusterFile.read(dir).processes().stream().map(ClusterFile.Entry::pid).toList();
   }
 
   private int runShare(Share share) throws IOException {
@@ -165,6 +175,20 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
       return result.print(options.benchmark(result.output).watch(options.pids));
+    }
+  }
+
+  @Command(
+      name = "ceiling",
+      description = "Measure the generator of prices against a trivial server.")
+  static final class Ceiling implements Runnable {
+    @Mixin BenchOptions options;
+    @Mixin Output output;
+
+    @Override
+    public void run() {
+      var measured = new GeneratorCeiling(options.benchmark(output).plan()).measure(output::note);
+      output.result(measured, measured::text);
     }
   }
 

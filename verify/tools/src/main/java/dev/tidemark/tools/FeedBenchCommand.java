@@ -89,7 +89,7 @@ final class FeedBenchCommand implements Callable<Integer> {
                     .faultHooks(false)
                     .eventLogs(false)
                     .start())
-            : Testbed.running(urls, TidemarkClient::builder, pids)) {
+            : Testbed.running(urls, TidemarkClient::builder, pids, null)) {
       return run(
           new Feed(new FedCluster(testbed.client(), catalogue, patches), testbed.pids(), seed));
     } finally {

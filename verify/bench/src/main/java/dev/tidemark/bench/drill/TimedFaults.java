@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -35,11 +34,11 @@ record TimedFaults(List<TimedFault> faults) implements Drill {
       faults.forEach(
           fault -> threads.execute(run.tally().guarded(() -> inflict(run, fault, afflicted))));
     }
-    reach(run, run.plan().workload().seconds());
+    run.schedule().reachSecond(run.plan().workload().seconds());
   }
 
   private void inflict(Run run, TimedFault fault, Set<String> afflicted) {
-    boolean inTime = reach(run, fault.second());
+    boolean inTime = run.schedule().reachSecond(fault.second());
     run.tally().require("every fault falls within the run", inTime, "at " + fault.second() + " s");
     if (!inTime) {
       return;
@@ -54,10 +53,6 @@ record TimedFaults(List<TimedFault> faults) implements Drill {
     fault.inflictOn(process, run.plan().workload().cluster().store());
     process.awaitReady();
     afflicted.remove(id);
-  }
-
-  private static boolean reach(Run run, int second) {
-    return run.schedule().reach(run.schedule().origin() + TimeUnit.SECONDS.toNanos(second));
   }
 
   /** The ids that a victim's name may stand for, the first choice first. */

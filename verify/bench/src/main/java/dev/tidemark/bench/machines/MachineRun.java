@@ -5,13 +5,18 @@ import dev.tidemark.bench.Benchmark;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.report.Resources;
 import dev.tidemark.bench.run.Clock;
+import dev.tidemark.bench.run.GrowthWatch;
 import dev.tidemark.bench.run.PlainHttp;
 import dev.tidemark.bench.run.Plan;
+import dev.tidemark.bench.run.Preparation;
 import dev.tidemark.bench.run.RecordFile;
 import dev.tidemark.bench.run.Sampler;
 import dev.tidemark.bench.run.Schedule;
+import dev.tidemark.bench.run.StoreWatch;
 import dev.tidemark.bench.run.Subject;
+import dev.tidemark.bench.run.Tally;
 import dev.tidemark.bench.run.Testbed;
+import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Part;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
@@ -31,8 +36,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +158,7 @@ public final class MachineRun {
     var benchmark =
         new Benchmark(new Plan(workload, seed, part), recordOf(part.index()), null, own);
     var testbed =
-        Testbed.running(topology.urls(URLS_A_MACHINE), TidemarkClient::builder, List.of());
+        Testbed.running(topology.urls(URLS_A_MACHINE), TidemarkClient::builder, List.of(), null);
     return new Generator(benchmark, testbed, benchmark.load(testbed));
   }
 
@@ -180,22 +188,39 @@ public final class MachineRun {
 
   /** The generators share this process, so its samples are taken once, with the servers'. */
   private Report measure(long seed, List<Generator> generators, Instant start) {
-    var sampler = new Sampler(new Schedule(workload, start));
-    CompletableFuture<Void> watching =
-        CompletableFuture.runAsync(
-            () ->
-                sampler.watchProcesses(
-                    () -> processes().stream().map(ClusterFile.Entry::pid).toList()),
-            MachineRun::startThread);
-    List<Report> parts =
-        each(generators, one -> one.benchmark.offer(one.testbed, one.subjects, start));
-    watching.join();
+    var schedule = new Schedule(workload, start);
+    var sampler = new Sampler(schedule);
+    var tally = new Tally(progress, schedule::endNow);
+    Supplier<List<Long>> pids = () -> processes().stream().map(ClusterFile.Entry::pid).toList();
+    var growth = new GrowthWatch(workload, schedule, pids, dir);
+    List<Report> parts;
+    try (var store = new StoreWatch(dir)) {
+      try (ExecutorService watchers = Executors.newCachedThreadPool()) {
+        watchers.execute(tally.guarded(() -> sampler.watchProcesses(pids)));
+        watchers.execute(tally.guarded(() -> growth.watch(tally)));
+        parts = each(generators, one -> one.benchmark.offer(one.testbed, one.subjects, start));
+      }
+      if (workload.prices() != null && machine.keepsStore()) {
+        awaitSettling(seed);
+        store.counts().forEach(tally::count);
+      }
+    }
+    Report watched =
+        Report.ofResources(
+            seed, workload, sampler.resources(), tally.counts(), tally.figures(), tally.findings());
     return parts.stream()
         .map(
             part ->
                 part.using(
                     new Resources(new TreeMap<>(), part.resources().cluster(), new TreeMap<>())))
-        .reduce(Report.ofResources(seed, workload, sampler.resources()), Report::plus);
+        .reduce(watched, Report::plus);
+  }
+
+  /** Store writes count until then. If the cluster never settles, the generators report that. */
+  private void awaitSettling(long seed) {
+    try (var client = TidemarkClient.builder(topology.urls(1)).build()) {
+      var _ = Preparation.settle(client.admin(), Dataset.allOf(workload, seed), PATIENCE);
+    }
   }
 
   private Report gather(Meeting meeting) {

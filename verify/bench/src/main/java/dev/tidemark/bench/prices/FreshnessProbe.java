@@ -34,7 +34,7 @@ final class FreshnessProbe {
   }
 
   private final Lane lane;
-  private final Shop shop;
+  private final ShopState shop;
   private final ShopSearch lookup;
   private final long change;
   private final long due;
@@ -44,7 +44,7 @@ final class FreshnessProbe {
   private int underWay;
   private boolean anyFailed;
 
-  FreshnessProbe(Lane lane, Shop shop, int row, long change, long due, Runnable ended) {
+  FreshnessProbe(Lane lane, ShopState shop, int row, long change, long due, Runnable ended) {
     this.lane = lane;
     this.shop = shop;
     this.lookup = ShopSearch.lookup(List.of(row));

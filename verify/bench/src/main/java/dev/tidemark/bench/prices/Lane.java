@@ -35,11 +35,14 @@ import java.util.stream.IntStream;
 final class Lane {
   private static final long TICK_NANOS = 1_000_000;
 
+  /** A lane that has fallen behind reads replies between this many writes, to free connections. */
+  private static final int WRITES_A_TICK = 128;
+
   /** Of all lanes of a generator, as the bounds below are. Most systems allow that many files. */
-  private static final int MAX_CONNECTIONS = 14_000;
+  private static final int MAX_CONNECTIONS = 9_000;
 
   /** Further writes wait in the generator, and their time runs. */
-  private static final int MAX_WRITES_SENT = 8_000;
+  private static final int MAX_WRITES_SENT = 6_000;
 
   /** Ten seconds of the highest rate. Further writes count as never saved. */
   private static final int MAX_WRITES_WAITING = 500_000;
@@ -54,7 +57,7 @@ final class Lane {
   final FreshnessProbe.Listener listener;
   private final Workload workload;
   private final Workload.Prices settings;
-  private final Map<Integer, Shop> shops = new HashMap<>();
+  private final Map<Integer, ShopState> shops = new HashMap<>();
   private final Arrivals writes;
   private final Arrivals searches;
   private final Deque<Arrival> waitingWrites = new ArrayDeque<>();
@@ -71,7 +74,7 @@ final class Lane {
       Schedule schedule,
       Meters meters,
       List<String> urls,
-      List<Shop> shops,
+      List<ShopState> shops,
       FreshnessProbe.Listener listener) {
     this.workload = plan.workload();
     this.settings = Objects.requireNonNull(workload.prices());
@@ -93,7 +96,7 @@ final class Lane {
       Schedule schedule,
       Meters meters,
       List<String> urls,
-      List<Shop> shops,
+      List<ShopState> shops,
       FreshnessProbe.Listener listener) {
     int count = Objects.requireNonNull(plan.workload().prices()).threads();
     var threads =
@@ -112,7 +115,7 @@ final class Lane {
 
   private CompletableFuture<Void> start() {
     var _ =
-        pool.loop.scheduleAtFixedRate(
+        pool.loop.scheduleWithFixedDelay(
             meters.tally().guarded(this::tick), 0, TICK_NANOS, TimeUnit.NANOSECONDS);
     return finished;
   }
@@ -124,7 +127,8 @@ final class Lane {
         offerWrite(nextWrite);
       }
     }
-    while (!waitingWrites.isEmpty() && writesUnderWay < shareOf(MAX_WRITES_SENT)) {
+    int room = Math.min(WRITES_A_TICK, shareOf(MAX_WRITES_SENT) - writesUnderWay);
+    for (int i = Math.min(room, waitingWrites.size()); i > 0; i--) {
       write(waitingWrites.remove());
     }
     for (; isDue(nextSearch); nextSearch = searches.next()) {
@@ -165,7 +169,7 @@ final class Lane {
   }
 
   private void write(Arrival arrival) {
-    Shop shop = shopOf(arrival);
+    ShopState shop = shopOf(arrival);
     long due = dueOf(arrival);
     meters.lateness().finished(shop.name(), WriteCall.KIND, due);
     writesUnderWay++;
@@ -201,7 +205,7 @@ final class Lane {
   }
 
   private void search(Arrival arrival) {
-    Shop shop = shopOf(arrival);
+    ShopState shop = shopOf(arrival);
     long due = dueOf(arrival);
     if (searchesUnderWay >= shareOf(MAX_SEARCHES)) {
       meters.searches().neverFinished(shop.name(), "shed", due);
@@ -213,7 +217,7 @@ final class Lane {
     new ShopperCall(this, shop, workload.searches(), random, due, () -> searchesUnderWay--).start();
   }
 
-  private Shop shopOf(Arrival arrival) {
+  private ShopState shopOf(Arrival arrival) {
     return Objects.requireNonNull(shops.get(arrival.collection()));
   }
 

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thread's HTTP connections to the query nodes, each with one request at a time. Every method
  * is called, and every reply is handed over, on that thread.
+ *
+ * <p>A request that finds no idle connection takes the first that comes free or is made, and only
+ * one is made to a node at a time. With one for each request, a thread that fell behind for a
+ * moment opened thousands, and so fell further behind.
  */
 final class NodePool {
   private static final int MAX_REPLY_BYTES = 16 << 20;
@@ -44,12 +48,16 @@ final class NodePool {
     void broken(String why);
   }
 
+  private record Exchange(FullHttpRequest request, Receiver receiver) {}
+
   /** A query node. */
   static final class Peer {
     final String url;
     private final String authority;
     private final InetSocketAddress address;
     private final Deque<Link> idle = new ArrayDeque<>();
+    private final Deque<Exchange> queued = new ArrayDeque<>();
+    private boolean connecting;
     private long heardAt = System.nanoTime();
     private long avoidedUntil = System.nanoTime();
 
@@ -94,15 +102,19 @@ final class NodePool {
 
   void exchange(Peer peer, FullHttpRequest request, Receiver receiver) {
     request.headers().add(HttpHeaderNames.HOST, peer.authority);
+    peer.queued.add(new Exchange(request, receiver));
     Link idle = peer.idle.pollLast();
     if (idle != null) {
-      idle.send(request, receiver);
-    } else {
-      connect(peer, request, receiver);
+      idle.takeNext();
     }
+    connectIfWanted(peer);
   }
 
-  private void connect(Peer peer, FullHttpRequest request, Receiver receiver) {
+  private void connectIfWanted(Peer peer) {
+    if (peer.connecting || peer.queued.isEmpty()) {
+      return;
+    }
+    peer.connecting = true;
     if (links >= maxLinks) {
       closeAnIdleLink();
     }
@@ -118,11 +130,14 @@ final class NodePool {
         .connect(peer.address)
         .addListener(
             connected -> {
+              peer.connecting = false;
               if (connected.isSuccess()) {
-                link.send(request, receiver);
+                link.takeNext();
+                connectIfWanted(peer);
               } else {
-                request.release();
-                receiver.broken(String.valueOf(connected.cause()));
+                List<Exchange> failed = List.copyOf(peer.queued);
+                peer.queued.clear();
+                failed.forEach(it -> it.receiver.broken(String.valueOf(connected.cause())));
               }
             });
   }
@@ -145,9 +160,14 @@ final class NodePool {
       this.channel = channel;
     }
 
-    void send(FullHttpRequest request, Receiver whoAsked) {
-      receiver = whoAsked;
-      var _ = channel.writeAndFlush(request, channel.voidPromise());
+    void takeNext() {
+      Exchange next = peer.queued.poll();
+      if (next == null) {
+        peer.idle.add(this);
+      } else {
+        receiver = next.receiver;
+        var _ = channel.writeAndFlush(next.request, channel.voidPromise());
+      }
     }
 
     @Override
@@ -160,7 +180,7 @@ final class NodePool {
       receiver = null;
       peer.heardAt = System.nanoTime();
       if (HttpUtil.isKeepAlive(response)) {
-        peer.idle.add(this);
+        takeNext();
       }
       whoAsked.received(response);
     }

@@ -25,7 +25,7 @@ public final class PriceTraffic implements OfferedTraffic {
   private final Run run;
   private final Workload.Prices settings;
   private final List<String> urls;
-  private final List<Shop> shops;
+  private final List<ShopState> shops;
 
   public PriceTraffic(Run run) {
     Workload workload = run.plan().workload();
@@ -35,7 +35,9 @@ public final class PriceTraffic implements OfferedTraffic {
         run.testbed().admin().nodes().stream().filter(NodeStatus::up).map(NodeStatus::url).toList();
     this.shops =
         run.subjects().stream()
-            .map(it -> new Shop(it.dataset(), workload, run.auditor(), it.first(), it.entries()))
+            .map(
+                it ->
+                    new ShopState(it.dataset(), workload, run.auditor(), it.first(), it.entries()))
             .toList();
   }
 
@@ -75,7 +77,7 @@ public final class PriceTraffic implements OfferedTraffic {
   }
 
   /** Each copy builds its own rows from patches, so each entry is asked for all of them. */
-  private void read(Shop shop) {
+  private void read(ShopState shop) {
     List<String> entries = run.testbed().admin().status(shop.name()).entries();
     for (String entry : entries) {
       ask(shop, entry, ShopSearch.census(), Depth.SCAN_NOW);
@@ -89,7 +91,7 @@ public final class PriceTraffic implements OfferedTraffic {
     }
   }
 
-  private void ask(Shop shop, String entry, ShopSearch search, Depth depth) {
+  private void ask(ShopState shop, String entry, ShopSearch search, Depth depth) {
     AnswerJudge.Asked asked = shop.judge.ask(search, shop.history.newestChange());
     SearchResponse answer =
         run.testbed().direct(entry).search(shop.name(), asked.request().build());

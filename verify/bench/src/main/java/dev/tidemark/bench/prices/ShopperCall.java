@@ -25,7 +25,7 @@ final class ShopperCall extends RetriedCall {
   private static final Duration LIMIT = Duration.ofMillis(SearchRequest.DEFAULT_TIMEOUT_MS);
 
   private final Lane lane;
-  private final Shop shop;
+  private final ShopState shop;
   private final String kind;
   private final AnswerJudge.Asked asked;
   private final Depth depth;
@@ -36,7 +36,7 @@ final class ShopperCall extends RetriedCall {
 
   ShopperCall(
       Lane lane,
-      Shop shop,
+      ShopState shop,
       Workload.Searches settings,
       RandomGenerator random,
       long due,

@@ -25,7 +25,7 @@ final class WriteCall extends RetriedCall {
   private static final ObjectReader REPLY = Json.REPLIES.readerFor(WriteResponse.class);
 
   private final Lane lane;
-  private final Shop shop;
+  private final ShopState shop;
   private final UUID key;
   private final long due;
   private final byte[] body;
@@ -34,7 +34,12 @@ final class WriteCall extends RetriedCall {
 
   /** {@code ended} is given the write's change number, if it was saved. */
   WriteCall(
-      Lane lane, Shop shop, List<RowEdit> edits, UUID key, long due, Consumer<OptionalLong> ended) {
+      Lane lane,
+      ShopState shop,
+      List<RowEdit> edits,
+      UUID key,
+      long due,
+      Consumer<OptionalLong> ended) {
     super(lane.pool, lane.meters.tally(), KIND, PATIENCE);
     this.lane = lane;
     this.shop = shop;

@@ -9,6 +9,8 @@ import java.util.Objects;
 /** The figures that decide a run of {@code prices}, in a few lines that are printed last. */
 record Headline(Report report) {
   private static final int MOST_FAILURES_NAMED = 5;
+  private static final List<String> FIGURES =
+      List.of(Report.SLOWEST_SAVE, Report.FILL_AFTER_LOADING);
 
   String text() {
     Workload workload = report.workload();
@@ -34,7 +36,7 @@ record Headline(Report report) {
       lines.add(step(rates.get(step), from, from + workload.stepSeconds()));
     }
     report.figures().entrySet().stream()
-        .filter(figure -> figure.getKey().endsWith(Report.SLOWEST_SAVE))
+        .filter(figure -> FIGURES.stream().anyMatch(figure.getKey()::endsWith))
         .forEach(figure -> lines.add(figure.getKey() + ": " + Summary.millis(figure.getValue())));
     lines.add(Summary.use(report) + costs());
     lines.add(verdict());

@@ -50,6 +50,7 @@ public record Report(
   public static final String BATCHES_OFFERED = "batches offered";
   public static final String BATCHES_SAVED = "batches saved";
   public static final String BATCHES_SERVED = "batches served";
+  public static final String FILL_AFTER_LOADING = "memory in use after loading, %";
   public static final String STORE_WRITES = "store writes";
 
   /** How the name of that figure of a fault ends. */
@@ -62,7 +63,13 @@ public record Report(
   }
 
   /** The report of a machine that only watched its processes. */
-  public static Report ofResources(long seed, Workload workload, Resources resources) {
+  public static Report ofResources(
+      long seed,
+      Workload workload,
+      Resources resources,
+      Map<String, Long> counts,
+      Map<String, Double> figures,
+      List<Guard> findings) {
     Timings none = new Stopwatch(0).timings();
     return new Report(
         FORMAT,
@@ -79,9 +86,9 @@ public record Report(
         none,
         Audit.NONE,
         resources,
-        Map.of(),
-        Map.of(),
-        List.of(),
+        counts,
+        figures,
+        findings,
         Stages.NONE,
         Hotspots.NONE);
   }

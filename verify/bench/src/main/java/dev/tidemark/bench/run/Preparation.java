@@ -3,6 +3,7 @@ package dev.tidemark.bench.run;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.bench.check.WriteRecord.Snapshot;
 import dev.tidemark.bench.report.ClusterSample;
+import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.report.Resources;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Sizing;
@@ -84,8 +85,8 @@ public final class Preparation {
     }
     topUp();
     ClusterSample loaded = ClusterSample.of(testbed.admin().nodes(), List.of());
-    figures.put("memory in use after loading, %", 100 * loaded.fill());
-    figures.put("on the fullest node, %", 100 * loaded.fullestNode());
+    figures.put(Report.FILL_AFTER_LOADING, 100 * loaded.fill());
+    figures.put("the fullest node after loading, %", 100 * loaded.fullestNode());
     progress.accept("settled after %.0f s".formatted(Clock.secondsSince(start)));
     return Parallel.map(
         datasets,

@@ -3,6 +3,7 @@ package dev.tidemark.bench.run;
 import dev.tidemark.bench.report.ProcessSample;
 import dev.tidemark.bench.report.Resources;
 import dev.tidemark.local.Role;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,12 +52,30 @@ public final class ProcessWatch {
     return ProcessHandle.of(pid).map(it -> numberOf(proc(it, "io"), "wchar:")).orElse(0L);
   }
 
+  /** What a server keeps in its {@code --dir}. */
+  static long diskBytes(ProcessHandle server) {
+    String flag = "--dir=";
+    return server.info().arguments().stream()
+        .flatMap(Stream::of)
+        .filter(argument -> argument.startsWith(flag))
+        .mapToLong(argument -> bytesIn(Path.of(argument.substring(flag.length()))))
+        .sum();
+  }
+
+  /** Unlike a walk with {@link Files}, this passes over what is deleted meanwhile. */
+  public static long bytesIn(Path path) {
+    File[] children = path.toFile().listFiles();
+    return children == null
+        ? path.toFile().length()
+        : Stream.of(children).mapToLong(child -> bytesIn(child.toPath())).sum();
+  }
+
   private static int entries(long pid, String folder) {
     String[] names = Path.of("/proc", Long.toString(pid), folder).toFile().list();
     return names == null ? 0 : names.length;
   }
 
-  private String roleOf(ProcessHandle process) {
+  String roleOf(ProcessHandle process) {
     return roles.computeIfAbsent(
         process.pid(),
         _ ->

@@ -153,6 +153,8 @@ public final class Run {
     var tasks = new ArrayList<>(traffic.tasks());
     tasks.add(this::showProgress);
     tasks.add(() -> sampler.watchProcesses(testbed::pids));
+    var growth = new GrowthWatch(plan.workload(), schedule, testbed::pids, testbed.dir());
+    tasks.add(() -> growth.watch(tally()));
     if (plan.part().index() == 1) {
       tasks.add(() -> sampler.watchCluster(testbed.admin(), plan.workload().data().collections()));
     }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Samples the processes each second, and the cluster's own account about as often. */
@@ -33,7 +32,7 @@ public final class Sampler {
     Clock.sleepUntil(schedule.origin());
     watch.sample(pids.get());
     var steal = new StealWatch();
-    for (int second = 0; schedule.reach(endOf(second)); second++) {
+    for (int second = 0; schedule.reachSecond(second + 1); second++) {
       processes.put(second, watch.sample(pids.get()));
       stolen.put(second, steal.sample());
     }
@@ -41,7 +40,7 @@ public final class Sampler {
 
   void watchCluster(Admin admin, int collections) {
     int step = Math.ceilDiv(collections, COLLECTIONS_PER_SECOND);
-    for (int second = 0; schedule.reach(endOf(second)); ) {
+    for (int second = 0; schedule.reachSecond(second + 1); ) {
       try {
         cluster.put(second, ClusterSample.of(admin.nodes(), admin.collections()));
       } catch (TidemarkException e) {
@@ -53,9 +52,5 @@ public final class Sampler {
 
   public Resources resources() {
     return new Resources(new TreeMap<>(processes), new TreeMap<>(cluster), new TreeMap<>(stolen));
-  }
-
-  private long endOf(int second) {
-    return schedule.origin() + TimeUnit.SECONDS.toNanos(second + 1L);
   }
 }

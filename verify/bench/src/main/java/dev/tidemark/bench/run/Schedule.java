@@ -91,6 +91,11 @@ public final class Schedule {
     return false;
   }
 
+  /** The same for a second of the timelines. */
+  public boolean reachSecond(int second) {
+    return reach(origin + TimeUnit.SECONDS.toNanos(second));
+  }
+
   /** The load grows evenly through the warm-up's first two thirds, while code is compiled. */
   public boolean isThinnedOut(Arrivals.Arrival arrival) {
     double rampNanos = (origin - start) * 2.0 / 3;

@@ -23,6 +23,7 @@ public final class Testbed implements AutoCloseable {
   private final Function<List<String>, TidemarkClient.Builder> builders;
   private final Supplier<List<Long>> pids;
   private final @Nullable LocalCluster local;
+  private final @Nullable Path dir;
   private final TidemarkClient client;
   private final TidemarkClient unversioned;
   private final Map<String, TidemarkClient> direct = new ConcurrentHashMap<>();
@@ -31,10 +32,12 @@ public final class Testbed implements AutoCloseable {
       List<String> urls,
       Function<List<String>, TidemarkClient.Builder> builders,
       Supplier<List<Long>> pids,
-      @Nullable LocalCluster local) {
+      @Nullable LocalCluster local,
+      @Nullable Path dir) {
     this.builders = builders.andThen(builder -> builder.onSetback(Setbacks::hear));
     this.pids = pids;
     this.local = local;
+    this.dir = dir;
     this.client = this.builders.apply(urls).build();
     this.unversioned = this.builders.apply(urls).carryVersions(false).build();
   }
@@ -44,10 +47,14 @@ public final class Testbed implements AutoCloseable {
    *
    * @param builders starts a client for some URLs, with any token and trust that it needs
    * @param pids those of its processes that are on this machine, to be watched
+   * @param dir that of the {@code up} which runs it on this machine, if one does
    */
   public static Testbed running(
-      List<String> urls, Function<List<String>, TidemarkClient.Builder> builders, List<Long> pids) {
-    return new Testbed(urls, builders, () -> pids, null);
+      List<String> urls,
+      Function<List<String>, TidemarkClient.Builder> builders,
+      List<Long> pids,
+      @Nullable Path dir) {
+    return new Testbed(urls, builders, () -> pids, null, dir);
   }
 
   /** A local cluster, which is stopped on closing. */
@@ -56,7 +63,8 @@ public final class Testbed implements AutoCloseable {
         cluster.urls().stream().map(URI::toString).toList(),
         TidemarkClient::builder,
         () -> cluster.processes().stream().map(LocalProcess::pid).toList(),
-        cluster);
+        cluster,
+        cluster.dir());
   }
 
   /** Starts the cluster that a workload asks for. Fault hooks poll a file, so only if need be. */
@@ -125,9 +133,9 @@ public final class Testbed implements AutoCloseable {
             .sum();
   }
 
-  /** Where a local cluster keeps its data. */
+  /** Where the cluster keeps its data, if that is on this machine and known. */
   @Nullable Path dir() {
-    return local == null ? null : local.dir();
+    return dir;
   }
 
   public List<Long> pids() {

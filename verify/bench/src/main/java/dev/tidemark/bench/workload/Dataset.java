@@ -177,7 +177,7 @@ public record Dataset(
 
   /** The same after patches have left it with this price and stock. */
   public RawJson json(Product product, int cents, int stock) {
-    var out = new StringBuilder(256).append('{');
+    var out = new StringBuilder(256 + paddingBytes + 4 * descriptionWords).append('{');
     appendFields(out, product, cents, stock);
     return new RawJson(out.append('}').toString().getBytes(StandardCharsets.UTF_8));
   }
@@ -207,11 +207,11 @@ public record Dataset(
       out.append(']');
     }
     if (paddingBytes > 0) {
-      out.append(",\"padding\":\"");
+      var letters = new char[paddingBytes];
       for (int i = 0; i < paddingBytes; i++) {
-        out.append((char) ('a' + Math.floorMod(Hash.of(~product.key(), i), 26)));
+        letters[i] = (char) ('a' + Math.floorMod(Hash.of(~product.key(), i), 26));
       }
-      out.append('"');
+      out.append(",\"padding\":\"").append(letters).append('"');
     }
     if (descriptionWords > 0) {
       appendDescription(out, product);

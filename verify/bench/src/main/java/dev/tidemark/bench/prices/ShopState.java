@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One collection during a run. While the load lasts, only its {@link Lane}'s thread uses it. */
-final class Shop {
+final class ShopState {
   /** As often as the clients ask. */
   private static final Duration ENTRIES_MAX_AGE = Duration.ofSeconds(1);
 
@@ -25,7 +25,8 @@ final class Shop {
   private long savedWrites;
 
   /** A collection that has been loaded, and is served at {@code current} by these entries. */
-  Shop(Dataset dataset, Workload workload, Auditor auditor, Target current, List<String> entries) {
+  ShopState(
+      Dataset dataset, Workload workload, Auditor auditor, Target current, List<String> entries) {
     this.dataset = dataset;
     this.feed = new PriceFeed(dataset, workload);
     this.history = new WriteHistory(dataset, current.through());

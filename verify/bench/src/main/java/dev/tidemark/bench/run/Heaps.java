@@ -1,4 +1,4 @@
-package dev.tidemark.bench.drill;
+package dev.tidemark.bench.run;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 
 /** Measures another JVM's heap. */
-final class Heaps {
+public final class Heaps {
   /** The serial collector has one such line for each generation. */
   private static final Pattern USED =
       Pattern.compile("(?:(?:total|committed) \\d+K,|ZHeap) +used (\\d+)([KM])");
@@ -15,7 +15,7 @@ final class Heaps {
   private Heaps() {}
 
   /** What it holds now, garbage included. */
-  static long usedBytes(long pid) {
+  public static long usedBytes(long pid) {
     return ask(pid, "GC.heap_info");
   }
 
@@ -23,7 +23,7 @@ final class Heaps {
    * What is left right after a whole collection. A class histogram would be exact, but pauses a
    * process several times as long.
    */
-  static long liveBytes(long pid) {
+  public static long liveBytes(long pid) {
     return ask(pid, "GC.run\nGC.heap_info");
   }
 

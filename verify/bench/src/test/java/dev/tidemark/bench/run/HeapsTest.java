@@ -1,4 +1,4 @@
-package dev.tidemark.bench.drill;
+package dev.tidemark.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,0 +1,126 @@
+package dev.tidemark.bench.prices;
+
+import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.RawJson;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.Sort;
+import dev.tidemark.bench.workload.Dataset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A collection that knows only the JSON it is sent, and shares no code with the judge. It keeps
+ * every version, so that a test can answer from the wrong one.
+ */
+final class NaiveShop {
+  private final List<TreeMap<String, ObjectNode>> versions = new ArrayList<>();
+
+  /** Change 1 loads it. */
+  NaiveShop(Dataset dataset) {
+    versions.add(new TreeMap<>());
+    save(
+        new String(dataset.upserts(IntStream.range(0, dataset.rows()), 0), StandardCharsets.UTF_8));
+  }
+
+  long newest() {
+    return versions.size() - 1;
+  }
+
+  long save(String body) {
+    var rows = new TreeMap<>(versions.getLast());
+    for (String text : body.lines().toList()) {
+      ObjectNode line = Json.MAPPER.readValue(text, ObjectNode.class);
+      String id = line.remove("id").asString();
+      if (line.has("_delete")) {
+        rows.remove(id);
+      } else if (line.remove("_patch") != null) {
+        rows.computeIfPresent(id, (_, old) -> old.deepCopy().setAll(line));
+      } else {
+        rows.put(id, line);
+      }
+    }
+    versions.add(rows);
+    return newest();
+  }
+
+  /** A query is never loosened, and gives every match the same score. */
+  SearchResponse search(SearchRequest request, long through) {
+    Stream<Map.Entry<String, ObjectNode>> found =
+        versions.get((int) through).entrySet().stream()
+            .filter(row -> request.ids() == null || request.ids().contains(row.getKey()))
+            .filter(row -> request.filter().stream().allMatch(it -> passes(row.getValue(), it)))
+            .filter(row -> request.query() == null || hasWords(row.getValue(), request.query()));
+    for (Sort sort : request.sort()) {
+      int sign = sort.order() == Sort.Order.DESC ? -1 : 1;
+      found =
+          found.sorted(
+              Comparator.comparingDouble(
+                  row -> sign * row.getValue().path(sort.field()).asDouble()));
+    }
+    List<Map.Entry<String, ObjectNode>> matches = found.toList();
+    List<Hit> hits =
+        matches.stream()
+            .limit(request.limit())
+            .map(row -> new Hit(row.getKey(), 0, new RawJson(Json.write(row.getValue()))))
+            .toList();
+    var facets = new HashMap<String, List<FacetCount>>();
+    for (String field : request.facets()) {
+      List<String> values =
+          matches.stream().map(row -> row.getValue().path(field).asString()).toList();
+      facets.put(
+          field,
+          new TreeSet<>(values)
+              .stream()
+                  .map(value -> new FacetCount(value, Collections.frequency(values, value)))
+                  .sorted(Comparator.comparingLong(facet -> -facet.count()))
+                  .toList());
+    }
+    return new SearchResponse(
+        through,
+        through,
+        matches.size(),
+        hits,
+        facets,
+        null,
+        null,
+        null,
+        SearchResponse.Matched.ALL_WORDS,
+        null);
+  }
+
+  private static boolean passes(ObjectNode row, Filter filter) {
+    JsonNode value = row.path(filter.field());
+    JsonNode bounds = Json.MAPPER.valueToTree(filter);
+    return bounds.has("eq")
+        ? bounds.path("eq").equals(value)
+        : bounds.path("gte").asDouble() <= value.asDouble()
+            && value.asDouble() <= bounds.path("lte").asDouble(Double.MAX_VALUE);
+  }
+
+  private static boolean hasWords(ObjectNode row, String query) {
+    String text =
+        " " + row.path("title").asString() + " " + row.path("description").asString() + " ";
+    List<String> words = List.of(query.split(" ", -1));
+    return words.stream()
+        .allMatch(
+            word ->
+                Pattern.compile(" " + word.replaceFirst("s$", "") + "s? ").matcher(text).find()
+                    || (word.equals(words.getLast()) && text.contains(" " + word)));
+  }
+}
