@@ -3,13 +3,23 @@ package dev.tidemark.bench.report;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.HdrHistogram.Histogram;
 
 /** Collects {@link Timings}, each from when it was due. Thread-safe. */
 public final class Stopwatch {
+  private record Lap(String collection, String kind, int second, long micros) {}
+
   private final long originNanos;
+  private final Queue<Lap> uncounted = new ConcurrentLinkedQueue<>();
+
+  /** Guards the histograms. */
+  private final ReentrantLock lock = new ReentrantLock();
+
   private final Histogram all = Distribution.newHistogram();
   private final Map<String, Histogram> byCollection = new HashMap<>();
   private final Map<String, Histogram> byKind = new HashMap<>();
@@ -34,17 +44,42 @@ public final class Stopwatch {
     record(collection, kind, dueNanos, Distribution.NEVER_MICROS);
   }
 
-  private synchronized void record(String collection, String kind, long dueNanos, long micros) {
-    if (dueNanos - originNanos >= 0) {
-      int second = (int) TimeUnit.NANOSECONDS.toSeconds(dueNanos - originNanos);
-      all.recordValue(micros);
-      in(byCollection, collection).recordValue(micros);
-      in(byKind, kind).recordValue(micros);
-      in(bySecond, second).recordValue(micros);
+  /** No caller waits for another, which on a busy machine may have lost its core with the lock. */
+  private void record(String collection, String kind, long dueNanos, long micros) {
+    if (dueNanos - originNanos < 0) {
+      return;
+    }
+    int second = (int) TimeUnit.NANOSECONDS.toSeconds(dueNanos - originNanos);
+    uncounted.add(new Lap(collection, kind, second, micros));
+    if (lock.tryLock()) {
+      try {
+        count();
+      } finally {
+        lock.unlock();
+      }
     }
   }
 
-  public synchronized Timings timings() {
+  private void count() {
+    for (Lap lap; (lap = uncounted.poll()) != null; ) {
+      all.recordValue(lap.micros);
+      in(byCollection, lap.collection).recordValue(lap.micros);
+      in(byKind, lap.kind).recordValue(lap.micros);
+      in(bySecond, lap.second).recordValue(lap.micros);
+    }
+  }
+
+  public Timings timings() {
+    lock.lock();
+    try {
+      count();
+      return counted();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Timings counted() {
     String worst = "";
     double worstP99 = 0;
     for (Map.Entry<String, Histogram> collection : byCollection.entrySet()) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the writes to a store on this machine from outside, whichever process makes them. A
- * directory store and the stand-in for S3 both begin each with a temporary file.
+ * directory store and the stand-in for S3 both begin each with a temporary file, as the latter does
+ * each part of an upload.
  */
 public final class StoreWatch implements AutoCloseable {
   private final WatchService events;

@@ -229,11 +229,8 @@ public record Dataset(
 
   /** Each word gets a further letter, so that no title has it. */
   private void appendDescription(StringBuilder out, Product product) {
-    int[] words = descriptionOf(product);
     out.append(",\"description\":\"");
-    for (int i = 0; i < words.length; i++) {
-      out.append(i == 0 ? "" : " ").append(Vocabulary.spell(words[i])).append('x');
-    }
+    Vocabulary.spell(descriptionOf(product), 'x', out);
     out.append('"');
   }
 }

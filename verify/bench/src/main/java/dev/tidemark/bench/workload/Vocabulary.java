@@ -1,5 +1,8 @@
 package dev.tidemark.bench.workload;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * The made-up words of titles. Word {@code 2n} is a singular and {@code 2n + 1} its plural. The
  * singulars end in letters that no English stemming rule touches, so the two analyzers differ in
@@ -7,6 +10,7 @@ package dev.tidemark.bench.workload;
  */
 public final class Vocabulary {
   private static final int STEMS = 5_000;
+  private static final int SINGULAR_LETTERS = 5;
   private static final String CONSONANTS = "bdfghjklmnprstvz";
   private static final String VOWELS = "aeiou";
   private static final String ENDINGS = "kpb";
@@ -36,7 +40,27 @@ public final class Vocabulary {
     }
   }
 
+  /** The singulars end to end, which stay in the processor's cache as so many strings do not. */
+  private static final String SINGULARS =
+      IntStream.range(0, STEMS).mapToObj(stem -> WORDS[2 * stem]).collect(Collectors.joining());
+
   private Vocabulary() {}
+
+  /** Appends words, each with a further letter, and with spaces between them. */
+  static void spell(int[] words, char ending, StringBuilder out) {
+    var letters = new char[words.length * (SINGULAR_LETTERS + 3)];
+    int at = 0;
+    for (int word : words) {
+      for (int letter = 0; letter < SINGULAR_LETTERS; letter++) {
+        letters[at++] = SINGULARS.charAt(stem(word) * SINGULAR_LETTERS + letter);
+      }
+      letters[at] = 's';
+      at += word % 2;
+      letters[at++] = ending;
+      letters[at++] = ' ';
+    }
+    out.append(letters, 0, Math.max(0, at - 1));
+  }
 
   public static String spell(int word) {
     return WORDS[word];
