@@ -30,6 +30,9 @@ class TopologyTest {
          "generators": 1}]}
       """;
 
+  private static final List<String> TINY = List.of("tiny", "--set=rebuilds.at_once=0");
+  private static final List<String> PRICES = List.of("prices", "--writes=20", "--searches=20");
+
   private final Path dir = Clusters.emptyDir("topology");
   private final Path file = dir.resolve("topology.json");
   private final List<Process> started = new ArrayList<>();
@@ -51,9 +54,11 @@ class TopologyTest {
     }
 
     // The second machine goes straight on to a run of its own, while the first may still merge.
-    var other = CompletableFuture.supplyAsync(() -> List.of(bench("b"), bench("b", "--load-only")));
-    assertThat(bench("a").out()).contains("parts [1/2, 2/2]");
-    assertThat(bench("a", "--load-only").err()).contains("loaded 0 of 0 rows");
+    var other =
+        CompletableFuture.supplyAsync(
+            () -> List.of(bench("b", TINY), bench("b", TINY, "--load-only")));
+    assertThat(bench("a", TINY).out()).contains("parts [1/2, 2/2]");
+    assertThat(bench("a", TINY, "--load-only").err()).contains("loaded 0 of 0 rows");
     assertThat(other.join()).allSatisfy(run -> assertThat(run.exitCode()).isZero());
 
     Report report = Report.read(dir.resolve("report.json"));
@@ -62,6 +67,15 @@ class TopologyTest {
     assertThat(report.count(Report.BATCHES_SERVED)).isEqualTo(report.count(Report.BATCHES_OFFERED));
     assertThat(report.resources().peakOfRole("node", sample -> sample.processes())).isEqualTo(2);
     assertThat(dir.resolve("a/store")).isNotEmptyDirectory();
+
+    var second = CompletableFuture.supplyAsync(() -> bench("b", PRICES));
+    assertThat(bench("a", PRICES).out()).contains("parts [1/2, 2/2]", "== prices", " 0 wrong");
+    assertThat(second.join().exitCode()).isZero();
+    report = Report.read(dir.resolve("report.json"));
+    assertThat(report.count(Report.BATCHES_SERVED))
+        .isEqualTo(report.count(Report.BATCHES_OFFERED))
+        .isPositive();
+    assertThat(report.count(Report.STORE_WRITES)).isPositive();
   }
 
   @ParameterizedTest
@@ -92,15 +106,13 @@ class TopologyTest {
     assertThat(example.total(Topology.Machine::nodes)).isEqualTo(nodes);
   }
 
-  private Cli.Result bench(String machine, String... more) {
-    return new Cli(List.of(more))
+  private Cli.Result bench(String machine, List<String> workload, String... more) {
+    return new Cli(Stream.concat(workload.stream(), Stream.of(more)).toList())
         .run(
             on(
                 machine,
                 "bench",
-                "tiny",
                 "--set=data.collections=4",
-                "--set=rebuilds.at_once=0",
                 "--warmup=0",
                 "--seconds=2",
                 "--out=" + dir.resolve("report.json")));
