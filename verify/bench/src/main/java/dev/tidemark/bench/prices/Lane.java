@@ -39,7 +39,7 @@ final class Lane {
   private static final int WRITES_A_TICK = 128;
 
   /** Of all lanes of a generator, as the bounds below are. Most systems allow that many files. */
-  private static final int MAX_CONNECTIONS = 9_000;
+  private static final int MAX_CONNECTIONS = 8_000;
 
   /** Further writes wait in the generator, and their time runs. */
   private static final int MAX_WRITES_SENT = 6_000;

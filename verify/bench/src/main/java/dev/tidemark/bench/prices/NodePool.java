@@ -57,6 +57,7 @@ final class NodePool {
     private final InetSocketAddress address;
     private final Deque<Link> idle = new ArrayDeque<>();
     private final Deque<Exchange> queued = new ArrayDeque<>();
+    private int links;
     private boolean connecting;
     private long heardAt = System.nanoTime();
     private long avoidedUntil = System.nanoTime();
@@ -90,7 +91,10 @@ final class NodePool {
   private final Map<String, Peer> peers = new HashMap<>();
   private int links;
 
-  /** Past {@code maxLinks} connections, it closes an idle one for each that it opens. */
+  /**
+   * Past {@code maxLinks} connections, it opens only a node's first, or one in place of an idle
+   * one.
+   */
   NodePool(EventLoop loop, int maxLinks) {
     this.loop = loop;
     this.maxLinks = maxLinks;
@@ -111,17 +115,18 @@ final class NodePool {
   }
 
   private void connectIfWanted(Peer peer) {
-    if (peer.connecting || peer.queued.isEmpty()) {
+    if (peer.connecting || peer.queued.isEmpty() || loop.isShuttingDown()) {
+      return;
+    }
+    if (links >= maxLinks && !closeAnIdleLink() && peer.links > 0) {
       return;
     }
     peer.connecting = true;
-    if (links >= maxLinks) {
-      closeAnIdleLink();
-    }
     var channel = new NioSocketChannel();
     var link = new Link(peer, channel);
     links++;
-    channel.closeFuture().addListener(_ -> links--);
+    peer.links++;
+    channel.closeFuture().addListener(_ -> closed(peer));
     channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_REPLY_BYTES));
     new Bootstrap()
         .group(loop)
@@ -142,12 +147,19 @@ final class NodePool {
             });
   }
 
-  private void closeAnIdleLink() {
+  private void closed(Peer peer) {
+    links--;
+    peer.links--;
+    connectIfWanted(peer);
+  }
+
+  private boolean closeAnIdleLink() {
     Peer idlest = Collections.max(peers.values(), Comparator.comparingInt(it -> it.idle.size()));
     Link oldest = idlest.idle.pollFirst();
     if (oldest != null) {
       var _ = oldest.channel.close();
     }
+    return oldest != null;
   }
 
   private static final class Link extends SimpleChannelInboundHandler<FullHttpResponse> {

@@ -11,7 +11,6 @@ final class Guards {
   private static final double MIN_ANSWERED = 0.9999;
   private static final int MAX_P99_MS = 50;
   private static final int MAX_FRESHNESS_MS = 100;
-  private static final double FILL_TOLERANCE = 0.02;
   private static final double MIN_RECALL = 0.9;
 
   /** Compaction keeps up if segments grow by no more than this, and a few for each collection. */
@@ -64,7 +63,7 @@ final class Guards {
 
   /** Nodes with room to spare could put compaction off until the run is over. */
   private static Guard fill(Report report) {
-    double least = report.workload().cluster().fill() - FILL_TOLERANCE;
+    double least = report.workload().cluster().fill();
     double fill = report.resources().meanInQuarter(4, ClusterSample::fill);
     return new Guard(
         "nodes at least %.0f%% full".formatted(100 * least),
