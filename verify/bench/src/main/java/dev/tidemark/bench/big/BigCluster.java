@@ -99,9 +99,18 @@ final class BigCluster implements AutoCloseable {
 
   /** Overrides the plan's conditions for one process, which need not have started yet. */
   void setStoreConditions(String process, String overrides) {
+    setFaults(process, overrides, Map.of());
+  }
+
+  /** The same, for a node that then gets no object from a worker or another node either. */
+  void confineToStore(String node, String overrides) {
+    setFaults(node, overrides, Map.of("delivery_loss", 1.0));
+  }
+
+  private void setFaults(String process, String overrides, Map<String, Double> knobs) {
     Path file = local.nodes().getFirst().faultsFile().resolveSibling(process + ".json");
     try {
-      new FaultPlan(Set.of(), Set.of(), Map.of(), 0, overrides, Map.of()).writeTo(file);
+      new FaultPlan(Set.of(), Set.of(), Map.of(), 0, overrides, knobs).writeTo(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

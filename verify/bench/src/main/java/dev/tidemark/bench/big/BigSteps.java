@@ -140,7 +140,7 @@ final class BigSteps {
   /** A third node joins meanwhile, whose link to the store needs twice the absence for a copy. */
   void returnOfNodeBesideSpare() {
     double mbS = cluster.status().bytes() / 1e6 / (2 * plan.away().toSeconds());
-    cluster.setStoreConditions("n3", "link_mb_s=" + mbS);
+    cluster.confineToStore("n3", "link_mb_s=" + mbS);
     absence("its return beside a spare", () -> cluster.local().addNode(plan.nodeBytes()));
   }
 
