@@ -25,14 +25,16 @@ A model of something that is not there proves nothing, so the models of credit a
 
 | model | states | mutants |
 | --- | --- | --- |
-| `tail.pml` | 137,687 | 8 |
+| `tail.pml` | 177,235 | 9 |
 | `flush.pml` | 3,449,541 | 8 |
 | `tail_memory.pml` | 2,401,064 | 8 |
 
 Sending only committed entries does not remove the need to discard, because an entry can still become a seal. It also brings a new rule. No node may load that seal before the log has it. Otherwise a copy is sent the tail without the entry, a failover puts the entry back, and the copy answers without its row.
 
+At first a new session cut a copy back to the length that it had heard of, so after a failover every copy could lack the length in service. It now keeps that length if the base is the one that it knew. The model is safe with that condition, and gives a wrong answer without it.
+
 ## What they leave out
 
-Charges are exact in the model. In the code an entry's is an estimate, and a very small tail takes more as a segment than as entries. Rollbacks, drafts, restores, and views that several bases share are left to the simulator. `tail.pml` does not require that a copy keeps a served length through a new session, and it need not: it is sent those entries again, and refuses that length meanwhile.
+Charges are exact in the model. In the code an entry's is an estimate, and a very small tail takes more as a segment than as entries. Rollbacks, drafts, restores, and views that several bases share are left to the simulator.
 
 The one counterexample to the second `flush.pml` was the model's own fault. It served half of a seal that had been made of two entries.

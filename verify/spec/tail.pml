@@ -56,6 +56,7 @@ bool nextIsLoaded, inSession = true, assigned, flowing;
 byte shards, number[2], sealRows[2];
 byte fed, received, lines[2];
 byte served;                    /* the length that it knows to be in service */
+bool unsure;                    /* whether it has yet to hear anything in a new session */
 byte admittedBase, admittedVersion;
 
 /* What only the checker knows: the rows with which each version was announced. */
@@ -86,13 +87,20 @@ byte meaning[2 * WRITES + 3];
 #ifdef WITHOUT_DISCARDING_IN_A_NEW_SESSION
 #define DISCARDS_IN_A_NEW_SESSION false
 #else
-#define DISCARDS_IN_A_NEW_SESSION true
+#define DISCARDS_IN_A_NEW_SESSION unsure
 #endif
 
 #ifdef WITHOUT_DISCARDING_AT_ONCE
 #define DISCARDS_AT_ONCE false
 #else
 #define DISCARDS_AT_ONCE inSession
+#endif
+
+/* It keeps a length that was promoted meanwhile, unless a new base may have some of its entries. */
+#ifdef WITHOUT_THE_SAME_BASE
+#define TRUSTS_LENGTH true
+#else
+#define TRUSTS_LENGTH (number[0] == PLAN.base)
 #endif
 
 /* Entries continue a run only if they are for its shards. */
@@ -108,11 +116,11 @@ byte meaning[2 * WRITES + 3];
 #define VISIBLE(length) ROWS_UP_TO(length)
 #endif
 
-/* News of a length is lost with its session, so the next session offers it, even on the same base. */
-#ifdef WITHOUT_OFFERING_AGAIN
+/* News of a length is lost with its session, so every assignment names the length too. */
+#ifdef WITHOUT_LENGTH_IN_ASSIGNMENTS
 #define TAKES_LENGTH (admittedBase != PLAN.base)
 #else
-#define TAKES_LENGTH (admittedBase != PLAN.base || !assigned)
+#define TAKES_LENGTH true
 #endif
 
 byte at;                        /* scratch, which is zero between steps */
@@ -134,6 +142,11 @@ inline keepUpTo(n) {
   lines[0] = lines[0] & ROWS_UP_TO(received); lines[1] = lines[1] & ROWS_UP_TO(received)
 }
 
+inline makeSure() {
+  if :: DISCARDS_IN_A_NEW_SESSION -> keepUpTo(served) :: else fi;
+  unsure = false
+}
+
 inline endFeed() {
   flowing = false; sent = 0
 }
@@ -150,7 +163,7 @@ inline endSession() {
 inline commit() {
   if
   :: inSession && log[1].length > log[0].length ->                 /* the copy hears of a length */
-       served = log[1].length;
+       makeSure(); served = log[1].length;
        admittedVersion = (admittedBase == log[1].base -> log[1].version : admittedVersion)
   :: else
   fi;
@@ -207,10 +220,9 @@ active proctype Cell() {
        record(true); PLAN.last++                                   /* as early_load.pml requires */
      }
 
-  :: d_step { !inSession ->
-       inSession = true; if :: DISCARDS_IN_A_NEW_SESSION -> keepUpTo(served) :: else fi
-     }
+  :: d_step { !inSession -> inSession = true; unsure = true }
   :: d_step { inSession && !binding && (!assigned || IS_NEWS) ->   /* an assignment */
+       served = (TRUSTS_LENGTH -> PLAN.length : served); makeSure();
        shards = PLAN.placed; served = PLAN.length;
        number[0] = PLAN.base; sealRows[0] = ROWS(PLAN.baseSeals);
        number[1] = PLAN.target; sealRows[1] = ROWS(PLAN.targetSeals);
