@@ -117,7 +117,7 @@ final class Collector {
     boolean unfiltered = all.isEmpty() && joined.isEmpty() && nearest == null;
     if (masks
         || (unfiltered && !readsEachMatch && (whole || (facets.isEmpty() && ranges.isEmpty())))) {
-      var matches = new PassingRows(present.segment, shards, present.dead, all, joined);
+      var matches = new PassingRows(present.segment, shards, present.dead, all, joined, block);
       if (readsEachMatch || (masks && matches.count() <= rows / BROAD)) {
         return present.filteredAlready(matches.mask());
       }

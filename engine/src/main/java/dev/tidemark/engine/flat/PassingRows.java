@@ -26,12 +26,14 @@ final class PassingRows {
   private final int count;
   private @Nullable FixedBitSet mask;
 
+  /** It may use an empty block. */
   PassingRows(
       OpenSegment segment,
       ShardSet shards,
       BitSet dead,
       List<ColumnFilter> plain,
-      List<RowFilter> joined) {
+      List<RowFilter> joined,
+      Block block) {
     this.segment = segment;
     this.shards = shards;
     this.dead = dead;
@@ -39,10 +41,10 @@ final class PassingRows {
     this.joined = joined;
     rows = segment.rows;
     whole = segment.isAllIn(shards);
-    count = findCount();
+    count = findCount(block);
   }
 
-  private int findCount() {
+  private int findCount(Block block) {
     if (isUnfiltered()) {
       return segment.liveRows(shards, dead);
     }
@@ -55,8 +57,12 @@ final class PassingRows {
     }
     ColumnFilter only = plain.getFirst();
     int live = only.count();
-    for (int row = dead.nextSetBit(0); row >= 0; row = dead.nextSetBit(row + 1)) {
-      live -= only.passesRow(row) ? 1 : 0;
+    for (int row = dead.nextSetBit(0); row >= 0; block.size = 0) {
+      for (; row >= 0 && !block.isFull(); row = dead.nextSetBit(row + 1)) {
+        block.add(row, 0);
+      }
+      only.apply(block);
+      live -= block.size;
     }
     return live;
   }
