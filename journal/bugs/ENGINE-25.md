@@ -8,7 +8,7 @@
 
 **Fix.** A compaction may name segments of one waiting seal, and its outputs take their place in that seal (`OpaqueCompaction`). It is as if both had entered one version, so it needs no proof that the seal is blocked, which a new leader would lack. The outputs are admitted as a seal's are. Status names the engine and the seal (`PipelineRemedy`).
 
-A refused `open` was blamed on the last new file, so that remedy would have had a good seal withdrawn. The seals of a refused next now enter one at a time (`Trials`), which also serves those before the bad one.
+A refused `open` was blamed on the last new file, so that remedy would have had a good seal withdrawn. The seals of a refused next now enter one at a time (`Trials`).
 
 **Test.** `OwnEngineTest` withdraws and replaces files that are refused at `load` and at `open`. `RefusedOpensTest` has six seals in one next, and `OpaqueCompactionTest` a copy that follows.
 

@@ -25,9 +25,9 @@ class BrowsingTest extends ShelfTest {
   private Samples samples;
   private Slice slice;
 
-  /** The rows are long enough to pay for sharing 200 brands, but only some of 1,000. */
+  /** The rows are long enough to pay for sharing 200 brands, but only some of 3,000. */
   @ParameterizedTest
-  @ValueSource(ints = {200, 1_000})
+  @ValueSource(ints = {200, 3_000})
   void answersStayTheModelsWhileBrandsComeAndGo(int brands) throws IOException {
     shelf.rules = Samples.rules(2);
     samples = new Samples(random, shelf.spec(), ROWS);
@@ -54,7 +54,9 @@ class BrowsingTest extends ShelfTest {
                   var values = new LinkedHashMap<>(drawn.get(n).values());
                   values.values().removeIf(List.class::isInstance);
                   values.remove("look");
-                  values.put("brand", "brand " + (firstBrand + random.nextInt(brands)));
+                  values.put(
+                      "brand",
+                      "a brand with a long name, number " + (firstBrand + random.nextInt(brands)));
                   values.put(
                       "notes",
                       random.longs(12).mapToObj(Long::toHexString).collect(Collectors.joining()));

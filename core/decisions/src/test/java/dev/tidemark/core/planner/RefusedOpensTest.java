@@ -73,6 +73,13 @@ class RefusedOpensTest {
     }
     pass(3_000);
     assertThat(rig.state(SHOP).current().through()).isEqualTo(numbers.get(2));
+    for (int look = 0; look < 10; look++) {
+      pass(300);
+      assertThat(rig.state(SHOP).waiting())
+          .as("the seals that a refusal could be blamed on")
+          .filteredOn(rig.state(SHOP)::inNext)
+          .allMatch(seal -> seal.number() == numbers.get(3));
+    }
 
     compact(rig.state(SHOP).waiting().getFirst().pieces().getFirst());
     pass(2_000);

@@ -17,8 +17,8 @@ import java.util.Set;
  * RefusedOpensTest}). So each replacement of a refused next is tried in a next of its own, and at
  * most every other next is such a trial while anything else is ready.
  *
- * <p>The seals of a refused next enter one at a time. Otherwise a bad one would hold up those
- * before it, and status would tell its writer to withdraw a good one.
+ * <p>The seals of a refused next enter one at a time. Otherwise they would take the blame in turn,
+ * and status could not say which to withdraw.
  */
 final class Trials {
   /** The one that was tried longest ago is first. */
