@@ -27,7 +27,7 @@ Sixteen was the default from 512 dimensions. On data like this it misses 0.95, s
 | 256, 0.3 | 0.978 | 0.899 | 0.889 | 0.962 | 0.978 |
 | 384, 0.1 | 0.994 | | 0.652 | 0.990 | 0.994 |
 
-The new rule compares the candidate a third of the way down with the last. If they are within two of the sketches' errors, the graph is walked again by floats. Those figures are of a version that first tried a walk three times as wide, and so took about twice as long as 0.5.0 on such data (commit 4eda2e88). That middle walk was then removed. Under 128 dimensions, sketches saved little or nothing.
+The new rule compares the candidate a third of the way down with the last. If they are within two of the sketches' errors, the graph is walked again by floats. Those figures are of a version that first tried a walk three times as wide, and so took about twice as long as 0.5.0 on such data (commit 4eda2e88). That middle walk was then removed. Under 128 dimensions, sketches saved a third at best, and cost more than that in clusters.
 
 ## Eight bits
 

@@ -3,6 +3,7 @@ package dev.tidemark.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
+import dev.tidemark.model.Field.Quantization;
 import dev.tidemark.model.FieldType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record FieldRequest(
     FieldType type,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int dimensions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Field.@Nullable Quantization quantize) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Quantization quantize) {
   public FieldRequest {
     Checks.required("type", type);
   }
