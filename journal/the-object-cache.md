@@ -1,0 +1,56 @@
+# One cache, with ranges, parts and peers
+
+## The problem
+
+Tidewell's segments are 512 MB, and a request to S3 gives about 70 MB/s. Release 0.5.0 read each object in one stream, once on a worker and once on a node, so one segment was served after 16 s. A worker read a seal's 32 files one after another, and the node gave up on it after two minutes. A load whose stream fell silent for 2 s was cancelled, and began again from its first byte. Four classes kept files, each by its own rules: `DiskCache`, `Deliveries`, `PinnedFiles` and `KeptInputs`.
+
+## What was built
+
+A `Transfer` is one object's ranges, each with a running CRC-32C. It outlasts the attempts to fill it. A range takes only the bytes that come next in it, from whoever has them. That one rule gives resuming, the race between a delivery and the store, and a change of source in the middle of an object. It also makes harmless a stream that was given up and wakes later.
+
+`ObjectCache` counts holds. Views, pins, jobs and deliveries each take one, so pins need no hard links, and workers no cache of their own.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| How are ranges verified? | Their checksums are joined, as polynomials, and must give the object's. | Reading the file again costs a pass. Checksums of blocks in the catalog would change the log's format and every pipeline's `changes` call. |
+| Which range is damaged? | Ranges are read again, the least confirmed first, until the sum is right. | Beginning again never ends: if 3 requests in 10 are damaged, 16 ranges all arrive whole once in 300 tries. |
+| Does a range that ends early resume? | No, it is read again from its start. | On a link that cuts every reply short, the rest would shrink to one byte that never comes, and look like a short file. |
+| Peer or store first? | The store, and a peer if the store fails or would take 2 s more. | No peer has a new object, and peers are serving searches. Racing both doubles the traffic on a full link. |
+| A peer for an object that the store has lost? | No. The loss is reported, so that it is put back at once. | A quiet copy would leave it to the scrub. That still happens if a peer answers before a slow store does. |
+| Resume after a restart? | No. | It needs a record of each range on the disk, and saves only the loads that were in flight. |
+| Parts of a killed upload? | The sweep aborts them when it would delete their file. | A bucket's lifecycle rule is something that users forget. |
+
+An upload whose last request fails is not aborted, since that request may still be completing it.
+
+**Reading a part of an object** is not built, but needs no new format in the catalog. `Checksums.join` checks any list of block checksums against the object's one. So an uploader can put such a list after the object, and a reader can trust it, and then each block that it reads through a `Source`.
+
+## What each change gains
+
+Unless it says otherwise, each figure is from one machine that was heavily loaded by other work.
+
+| change | measured by | before | after |
+| --- | --- | --- | --- |
+| ranges | reading 512 MiB from SeaweedFS at 70 MB/s a stream, three times in one process | 7.9, 7.7, 7.7 s | 1.4, 0.75, 0.68 s |
+| parts | uploading the same to a new server | 11.9, 11.1, 10.6 s | 14.7, 3.6, 2.5 s |
+| a seal's files verified side by side, in two ranges each | 32 files, with sizes and speeds divided by 64 | a 503 | 8 s |
+| resuming | bytes written for each byte loaded, across a silence of 3 s | | 1.00 |
+| peers | a wiped node's copy of 480 MiB, with the store down | never | in sync in under 6 s |
+| fetching ahead, with ranges | replacing 14 segments on nodes that are 87% full, at an eighth of the size, over a link that needs 63 s for them | 137 s | 85 s |
+
+The slow first upload in parts was not traced. In the last row small seals took twice as long, 0.2 s against 0.1 s at the median, probably because they share the full link with more streams.
+
+## Fetching ahead of room
+
+The planner names the objects of changes that have waited a tick for room, in a hint that lapses unless it is repeated. An assignment was the other place for them, but every part of that is acknowledged and accounted for, and nothing depends on this. A worker could send the hint too, but does not know whether a change waits, or for how long.
+
+Fetching all of them at once would starve the loads that a version waits for, if the link is what is slow. So `PrefetchWidth` grows only while the speed of a stream holds. With `bench big opaque --scale 0.0625`, replacing 2.5 times the free memory took 1.34 times one load.
+
+A load at first stopped the download and went on from its bytes, which seemed free. But the node then read 1.37 bytes from the store for each, probably because each stopped stream left a socket's buffer unread. A load now waits for the download that is under way.
+
+## A returning node
+
+A lost node's copy was given up as soon as its replacement was placed. `AbsentCopies` keeps it as a moving copy until the replacement is ready, and calls the move off if the old one is in sync first. Recording the reason for each move in the log would make that outlast a change of leader, and was not worth a format. Peers also make most replacements quick, and a node that comes back after its replacement is ready gets nothing back.
+
+## Segments of a thirty-second of a budget
+
+Commit d51de986 allowed them on every node that had the room. A segment of over 2% lowers its node's lines, and small full clusters then stalled: `SmallerBudgetsTest` and `ZonesTest` failed. So only a segment of the full size, 512 MiB by default, may be that large. Nodes of 16 to 25 GiB give up at most 1.1% of their budget for it. A worker still needs 32 times a segment's size as heap to build it.
