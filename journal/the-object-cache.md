@@ -39,13 +39,25 @@ Unless it says otherwise, each figure is from one machine that was heavily loade
 
 The slow first upload in parts was not traced. In the last row small seals took twice as long, 0.2 s against 0.1 s at the median, probably because they share the full link with more streams.
 
+Together, on an otherwise idle machine of 32 cores with a directory as its store, an opaque segment of 512 MiB was served after 2.1, 1.9 and 1.9 s. Release 0.5.0, run alternately, took 17.5, 16.3 and 16.3 s. One run of `bench big opaque` at full size on that machine gave the following. Its host withheld 1,200 CPU-seconds beside the 2,000 that were used.
+
+| | measured | target |
+| --- | --- | --- |
+| a segment is served after, the slowest of three | 1.3 s | 5 s |
+| a seal of 32 is saved after; served after | 5.8 s; 25 s | 30 s to be saved |
+| replacing 2.5 times the free memory, over one load | **7.6** | 1.3 |
+| searches' p99, by step | 26 to **80 ms** | 50 ms |
+| small writes' slowest freshness, by step | **0.7 to 19 s** | 100 ms at p99 |
+
+Two reads in 16 streams of 70 MB/s need 1.0 s, so the first row is near its limit. The 19 s is a small seal behind the wide one, since seals are served in order. The other misses of latency were not traced.
+
 ## Fetching ahead of room
 
 The planner names the objects of changes that have waited a tick for room, in a hint that lapses unless it is repeated. An assignment was the other place for them, but every part of that is acknowledged and accounted for, and nothing depends on this. A worker could send the hint too, but does not know whether a change waits, or for how long.
 
-Fetching all of them at once would starve the loads that a version waits for, if the link is what is slow. So `PrefetchWidth` grows only while the speed of a stream holds. With `bench big opaque --scale 0.0625`, replacing 2.5 times the free memory took 1.34 times one load.
+Fetching all of them at once would starve the loads that a version waits for, if the link is what is slow. So `PrefetchWidth` grows only while the speed of a stream holds. With `bench big opaque --scale 0.0625`, replacing 2.5 times the free memory took 1.34 times one load. At full size it took 7.6 times, which is what two loads at a time take without it. So it gained nothing there, probably because streams slowed on the shared cores, and the width fell to none for 10 s at a time. The target would need 2.5 GB/s, and that run moved 0.74 GB/s at best, so a better rule could reach about 4.5.
 
-A load at first stopped the download and went on from its bytes, which seemed free. But the node then read 1.37 bytes from the store for each, probably because each stopped stream left a socket's buffer unread. A load now waits for the download that is under way.
+A load at first stopped the download and went on from its bytes, which seemed free. But the node then read 1.37 bytes from the store for each, probably because each stopped stream left a socket's buffer unread. A load now waits for the download that is under way, and the run at full size read 1.02.
 
 ## A returning node
 
