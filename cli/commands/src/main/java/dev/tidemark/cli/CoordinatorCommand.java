@@ -101,7 +101,7 @@ final class CoordinatorCommand extends ServerCommand {
                 joining == null
                     ? null
                     : new CoordinatorConfig.Joining(Checks.cellName(joining.cell), joining.first)));
-    return new Running(coordinator::close, coordinator.stopped());
+    return new Running(coordinator::stop, coordinator.stopped());
   }
 
   private int ownPort(List<Member> group) {

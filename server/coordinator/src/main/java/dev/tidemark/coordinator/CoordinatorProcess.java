@@ -58,6 +58,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorProcess.class);
   private static final int MAX_NETWORK_THREADS = 4;
 
+  /** After that, closing is quicker: the followers then elect one of themselves. */
+  private static final long HAND_OVER_MS = 500;
+
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Inbox inbox = new Inbox();
 
@@ -78,6 +81,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private final OldDiskCheck oldDisk = new OldDiskCheck();
   private volatile boolean failed;
+  private volatile boolean stopping;
   private final DataDirectory directory;
   private final Tracer tracer;
   private final Wire wire;
@@ -181,7 +185,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     CoordinatorLink.HAS_HAD_COLLECTIONS,
                     (_, _) -> CompletableFuture.supplyAsync(replica::hasHadCollections))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
-                .serveAnyCluster(Network.METHOD, (_, request) -> log.serve(request)));
+                .serveAnyCluster(Network.METHOD, log::serve));
     if (config.admin() != null) {
       parts.own(new AdminServer(wire, config.admin(), this::isReady, metrics.registry()));
     }
@@ -290,6 +294,13 @@ public final class CoordinatorProcess implements AutoCloseable {
               parts.close();
               stopped.completeExceptionally(cause);
             });
+  }
+
+  /** Closes it, once another member has taken over any lead that it has. */
+  public void stop() {
+    stopping = true;
+    log.handOver(HAND_OVER_MS).join();
+    close();
   }
 
   @Override
@@ -432,7 +443,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     /** Nothing is planned until the catalog has the break or the skip that it is owed. */
     @Override
     public long leadingTerm() {
-      long term = log.leadingTerm();
+      long term = stopping ? 0 : log.leadingTerm();
       if (term == 0 || !breaking.isDone()) {
         return 0;
       }

@@ -44,6 +44,8 @@ public sealed interface GroupRequest {
   enum Kind {
     VOTE,
     APPEND,
-    SNAPSHOT
+    SNAPSHOT,
+    /** The leader is handing over. */
+    STAND
   }
 }

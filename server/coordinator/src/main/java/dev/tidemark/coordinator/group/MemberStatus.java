@@ -12,6 +12,7 @@ import java.util.Set;
  *     later entry calls back
  * @param givenUp the seats whose disks an operator has told it to do without
  * @param forcedAtMs as in {@link Roster#forcedAtMs}
+ * @param lostLeader whether it follows a leader whose connection has closed
  */
 public record MemberStatus(
     Member member,
@@ -25,7 +26,8 @@ public record MemberStatus(
     Set<String> absent,
     Set<String> givenUp,
     long forcedAtMs,
-    List<Member> roster) {
+    List<Member> roster,
+    boolean lostLeader) {
 
   /** Whether it has passed the gate, so that its log holds all that it ever confirmed. */
   public boolean caughtUp() {

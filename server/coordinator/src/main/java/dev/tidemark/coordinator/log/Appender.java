@@ -153,8 +153,10 @@ final class Appender extends LogAppenderBase {
   /** The follower has synced the log up to {@code index}. */
   void confirmed(long index) {
     getFollower().updateNextIndex(index + 1);
-    // The slower follower's word wakes no thread for an entry that is committed already.
-    if (getFollower().updateMatchIndex(index) && index > getRaftLog().getLastCommittedIndex()) {
+    // The slower follower's word wakes no thread for an entry that is committed already. But
+    // Ratis also waits for that word to tell an heir to stand (HandOverTest).
+    if (getFollower().updateMatchIndex(index)
+        && (index > getRaftLog().getLastCommittedIndex() || transport.isHandingOver())) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
   }

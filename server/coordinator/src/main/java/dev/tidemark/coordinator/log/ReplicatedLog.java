@@ -17,6 +17,7 @@ import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.coordinator.log.files.AppliedMark;
 import dev.tidemark.coordinator.log.files.Opening;
 import dev.tidemark.coordinator.log.files.RatisFolder;
+import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.DurableFiles;
 import dev.tidemark.wire.Faults;
 import java.io.Closeable;
@@ -79,6 +80,7 @@ public final class ReplicatedLog implements Closeable {
   private final Poller poller;
   private final Watcher watcher;
   private final Auditor auditor;
+  private final HandOver handOver;
   private final Transport transport;
   private final List<Thread> loops = new ArrayList<>();
   private volatile boolean closed;
@@ -140,12 +142,14 @@ public final class ReplicatedLog implements Closeable {
           e);
     }
     receiver = new Receiver(division, machine, roster, gate, blocking);
+    handOver = new HandOver(division, roster, apart, receiver);
     reads = new ReadRounds(roster, network, loop, this::leadingTerm);
     poller = new Poller(roster, gate, apart, witness, this::status, receiver::raiseTermTo);
     watcher = new Watcher(this, machine, directory, division, roster, gate, poller);
     loops.add(repeat("group-watcher", watcher::round));
     if (!roster.isAlone()) {
       loops.add(repeat("group-auditor", auditor::round));
+      loops.add(repeat("group-heir", () -> handOver.round(this)));
     }
   }
 
@@ -241,9 +245,20 @@ public final class ReplicatedLog implements Closeable {
   }
 
   /** Answers {@link Network#METHOD}, on an event loop. */
-  public CompletableFuture<byte[]> serve(byte[] request) {
+  public CompletableFuture<byte[]> serve(Connection from, byte[] bytes) {
+    GroupRequest request = GroupRequest.decode(bytes);
+    if (request instanceof GroupRequest.Raft raft && raft.kind() == GroupRequest.Kind.APPEND) {
+      handOver.heardLeaderOver(from);
+    }
+    return serve(request);
+  }
+
+  CompletableFuture<byte[]> serve(GroupRequest request) {
     try {
-      return switch (GroupRequest.decode(request)) {
+      if (closed) {
+        throw new IOException("it is stopping");
+      }
+      return switch (request) {
         case GroupRequest.Raft raft -> receiver.receive(raft);
         case GroupRequest.Confirm confirm -> receiver.confirm(confirm);
         case GroupRequest.Digest digest -> receiver.digest(digest);
@@ -283,7 +298,8 @@ public final class ReplicatedLog implements Closeable {
         attendance.surelyAbsent(),
         roster.givenUp(),
         roster.forcedAtMs(),
-        members);
+        members,
+        handOver.hasLostLeader());
   }
 
   /**
@@ -312,6 +328,16 @@ public final class ReplicatedLog implements Closeable {
                     + " If that lasts, check its disk and its link")
                 .formatted(Arrears.ALLOWED_MS / 1_000))
         : Optional.empty();
+  }
+
+  /** Before a planned stop: if this member leads, it has another take over. It never fails. */
+  public CompletableFuture<Void> handOver(long timeoutMs) {
+    Optional<RaftPeerId> heir =
+        !closed && division.getInfo().isLeader()
+            ? transport.chooseHeir(poller::isUp)
+            : Optional.empty();
+    return heir.map(it -> handOver.passLeadTo(it, timeoutMs))
+        .orElseGet(() -> CompletableFuture.completedFuture(null));
   }
 
   public Poller poller() {

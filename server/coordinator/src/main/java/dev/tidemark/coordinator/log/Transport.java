@@ -10,13 +10,16 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -74,6 +77,8 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   /** Those of the last term in which this member led. */
   private final Map<RaftPeerId, Appender> appenders = new ConcurrentHashMap<>();
+
+  private volatile Optional<RaftPeerId> heir = Optional.empty();
 
   Transport(
       Roster roster,
@@ -178,6 +183,25 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return serves.getAsBoolean() || witnesses <= roster.members().size() / 2;
   }
 
+  /**
+   * Of the followers that may lead, the one that has most, and then the one that was heard last.
+   */
+  Optional<RaftPeerId> chooseHeir(Predicate<String> mayLead) {
+    heir =
+        appenders.values().stream()
+            .map(Appender::getFollower)
+            .filter(each -> mayLead.test(each.getId().toString()))
+            .max(
+                Comparator.comparingLong(FollowerInfo::getMatchIndex)
+                    .thenComparing(FollowerInfo::getLastRpcResponseTime))
+            .map(FollowerInfo::getId);
+    return heir;
+  }
+
+  boolean isHandingOver() {
+    return heir.isPresent();
+  }
+
   void announceCommit() {
     appenders.values().forEach(Appender::announceCommit);
   }
@@ -185,7 +209,8 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    throw new IOException("leadership is never handed over");
+    return StartLeaderElectionReplyProto.parseFrom(
+        await(send(request.getServerRequest(), GroupRequest.Kind.STAND, request, VOTE_TIMEOUT_MS)));
   }
 
   private CompletableFuture<byte[]> send(

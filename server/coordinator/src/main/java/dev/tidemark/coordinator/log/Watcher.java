@@ -9,9 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
-import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.slf4j.Logger;
@@ -137,16 +134,7 @@ final class Watcher {
       LOG.warn("The disk has stopped taking writes, so this member gives up the lead");
       stalledRounds = 0;
       diskHangs = true;
-      RaftServer server = division.getRaftServer();
-      var _ =
-          server.transferLeadershipAsync(
-              new TransferLeadershipRequest(
-                  ClientId.randomId(),
-                  server.getId(),
-                  division.getGroup().getGroupId(),
-                  CallId.getAndIncrement(),
-                  null,
-                  POLL_MS));
+      var _ = HandOver.transfer(division, null, POLL_MS);
     }
   }
 }

@@ -23,7 +23,8 @@ class RejoinGuardTest {
         Set.of(),
         Set.of(),
         0,
-        List.of());
+        List.of(),
+        false);
   }
 
   @Test

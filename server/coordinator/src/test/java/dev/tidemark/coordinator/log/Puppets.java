@@ -131,7 +131,7 @@ final class Puppets {
 
   private CompletableFuture<byte[]> send(String from, GroupRequest.Kind kind, MessageLite request) {
     return follower.log.serve(
-        new GroupRequest.Raft(group.members.get(from), kind, request.toByteArray()).encode());
+        new GroupRequest.Raft(group.members.get(from), kind, request.toByteArray()));
   }
 
   private RaftRpcRequestProto.Builder header(String from) {

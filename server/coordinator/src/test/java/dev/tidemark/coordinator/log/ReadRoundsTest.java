@@ -83,7 +83,7 @@ class ReadRoundsTest {
     try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
       String old = group.leader();
       long oldTerm = group.get(old).log.leadingTerm();
-      byte[] heartbeat = new GroupRequest.Confirm(group.members.get(old), oldTerm).encode();
+      var heartbeat = new GroupRequest.Confirm(group.members.get(old), oldTerm);
       String forgetful = group.others(old).getFirst();
       group.stop(forgetful);
       group.saveDisk(forgetful);

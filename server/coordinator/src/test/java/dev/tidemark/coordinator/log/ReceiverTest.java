@@ -107,7 +107,7 @@ class ReceiverTest {
       }
       var append =
           new GroupRequest.Raft(self, GroupRequest.Kind.APPEND, request.build().toByteArray());
-      CompletableFuture<byte[]> reply = log.serve(append.encode());
+      CompletableFuture<byte[]> reply = log.serve(append);
       last += reply.isCompletedExceptionally() ? 0 : entries;
       return reply;
     }

@@ -10,6 +10,7 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Replacement;
 import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Wire;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ final class TestGroup implements AutoCloseable {
     final DataDirectory directory;
     final Wire wire;
     final ReplicatedLog log;
+    final Set<Connection> accepted = ConcurrentHashMap.newKeySet();
 
     Running(Member member, Path disk, List<Member> configured) throws IOException {
       this.member = member;
@@ -69,7 +72,7 @@ final class TestGroup implements AutoCloseable {
         directory.close();
         throw e;
       }
-      var handlers = new Handlers().serve(Network.METHOD, (_, request) -> log.serve(request));
+      var handlers = new Handlers().serve(Network.METHOD, log::serve).onHello(accepted::add);
       sockets.put(member.address(), wire.listen("127.0.0.1:0", handlers));
     }
 
@@ -107,6 +110,10 @@ final class TestGroup implements AutoCloseable {
 
   private final Wire operator = new Wire("operator", 1, WireOptions.DEFAULT);
   private final Set<String> wiped = new HashSet<>();
+
+  /** While it is set, only a {@link HandOver} can begin an election. */
+  volatile boolean noPreVotes;
+
   private final Path root;
   private final int snapshotEvery;
   private int written;
@@ -137,8 +144,21 @@ final class TestGroup implements AutoCloseable {
     };
   }
 
+  private static boolean isPreVote(GroupRequest request) {
+    try {
+      return request instanceof GroupRequest.Raft raft
+          && raft.kind() == GroupRequest.Kind.VOTE
+          && RequestVoteRequestProto.parseFrom(raft.protobuf()).getPreVote();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   private Network steered(Member from, Network network) {
     return (address, request, timeoutMs) -> {
+      if (noPreVotes && isPreVote(GroupRequest.decode(request))) {
+        return CompletableFuture.failedFuture(new IOException("no timeout may elect"));
+      }
       String candidate = onlyCandidate;
       return candidate != null
               && !candidate.equals(from.id())

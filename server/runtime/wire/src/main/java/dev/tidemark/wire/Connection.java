@@ -112,6 +112,17 @@ public final class Connection {
     return ending != null;
   }
 
+  /** Runs {@code task} on the event loop, once the connection has closed. */
+  public void whenClosed(Runnable task) {
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              ended("the connection closed");
+              task.run();
+            });
+  }
+
   /** Sends a message that may be lost. Returns false if it certainly is: closed, or queue full. */
   public <M> boolean send(Topic<M> topic, M message) {
     if (isClosed() || outbox.isFull()) {

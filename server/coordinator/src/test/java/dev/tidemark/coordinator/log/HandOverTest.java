@@ -1,0 +1,112 @@
+package dev.tidemark.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.wire.Connection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No election timeout can succeed here, so any new leader has been elected without one. */
+class HandOverTest {
+  private static final long PATIENCE_MS = 30_000;
+
+  @TempDir Path dir;
+
+  @Test
+  void aLeaderPassesItsLeadOnAmidWrites() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String old = settle(group);
+      var writes = CompletableFuture.runAsync(() -> group.write(200), Thread::startVirtualThread);
+      TestGroup.until("writes flow", () -> group.confirmed.size() > 5);
+
+      group.get(old).log.handOver(PATIENCE_MS).join();
+
+      TestGroup.until("another leads", () -> !group.leader().equals(old));
+      group.noPreVotes = false;
+      writes.join();
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void theHeirStandsAlsoIfTheOtherFollowerHasCommittedTheLastEntry() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String old = settle(group);
+      String heir = group.others(old).getFirst();
+      String other = group.others(old).getLast();
+      group.slowDisk(other, PATIENCE_MS);
+      group.write(1);
+      group.slowDisk(heir, PATIENCE_MS);
+      var last = group.get(old).log.append(new byte[] {'x'});
+
+      var _ = group.get(old).log.handOver(PATIENCE_MS);
+      group.slowDisk(other, 0);
+      last.join();
+      group.slowDisk(heir, 0);
+
+      TestGroup.until("the heir leads", () -> group.leader().equals(heir));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void theFollowerWithTheLongestLogSucceedsALeaderThatDies(int size) throws IOException {
+    try (var group = new TestGroup(dir, size, 1_000).startAll()) {
+      String old = settle(group);
+      String behind = group.others(old).getLast();
+      group.faults(old, Set.of(behind), Set.of());
+      group.write(1);
+
+      group.stop(old);
+
+      assertThat(group.leader()).isNotIn(old, behind);
+      group.noPreVotes = false;
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void oneFollowersBrokenConnectionDeposesNobody() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String leader = settle(group);
+      TestGroup.Running cutOff = group.get(group.others(leader).getLast());
+      long term = cutOff.log.status().term();
+
+      group.faults(leader, Set.of(cutOff.member.id()), Set.of());
+      cutOff.accepted.forEach(Connection::close);
+
+      await().during(Duration.ofSeconds(2)).until(() -> cutOff.log.status().term() == term);
+    }
+  }
+
+  @Test
+  void aLeaderWhoseHeirIsSilentDoesNotWaitForIt() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String old = settle(group);
+      group.noPreVotes = false;
+      group.faults(old, Set.of("*"), Set.of("*"));
+
+      assertThat(group.get(old).log.handOver(100)).succeedsWithin(Duration.ofMinutes(1));
+
+      group.faults(old, Set.of(), Set.of());
+      group.assertNothingLost();
+    }
+  }
+
+  private static String settle(TestGroup group) {
+    group.assertNothingLost();
+    TestGroup.until(
+        "all are up",
+        () -> group.ids().stream().allMatch(group.get(group.leader()).log.poller()::isUp));
+    group.noPreVotes = true;
+    return group.leader();
+  }
+}
