@@ -219,7 +219,12 @@ class FirstCellTest {
       join("east", first);
     }
 
-    Method<Boolean, String> testify = Method.of(13, Boolean.class, String.class);
+    enum Testimony {
+      WITNESS,
+      UNSURE,
+      REFUSED
+    }
+    Method<Boolean, Testimony> testify = Method.of(13, Boolean.class, Testimony.class);
     try (var wire = new Wire("member", 1, WireOptions.DEFAULT)) {
       wire.joinCluster(operate("g1", RemoteCatalog::coordinators).group());
       Eventually.holds(
@@ -227,7 +232,7 @@ class FirstCellTest {
               assertThat(three)
                   .extracting(
                       member -> Failures.await(wire.call(member.address(), testify, true, 1_000)))
-                  .containsOnly("WITNESS"));
+                  .containsOnly(Testimony.WITNESS));
     }
   }
 
