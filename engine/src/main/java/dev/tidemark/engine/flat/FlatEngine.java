@@ -208,7 +208,8 @@ public final class FlatEngine implements Engine {
             .map(piece -> OpenSegment.of(spec, piece, objects, null))
             .toList();
     var vocabulary =
-        new Vocabulary(Segments.summaryOf(pieces, objects), spec.synonyms(), cache, null);
+        new Vocabulary(
+            Segments.summaryOf(pieces, objects), SharedTerms.NONE, spec.synonyms(), cache, null);
     return new Segments(shards, vocabulary, SharedFacets.NONE, segments, dead);
   }
 }

@@ -27,7 +27,7 @@ final class QueryWords {
   private final String text;
   private final boolean strict;
   private final Loosening loosening;
-  private final TermCounts table;
+  private final Vocabulary vocabulary;
   private final Synonyms synonyms;
 
   /** The words that a row can have or lack, whatever its analyzers. */
@@ -37,13 +37,13 @@ final class QueryWords {
 
   private final Map<String, List<Wanted>> byAnalyzer = new HashMap<>();
 
-  QueryWords(Query query, TermCounts table, Synonyms synonyms) {
+  QueryWords(Query query, Vocabulary vocabulary) {
     SearchRequest request = query.request();
     this.loosening = query.loosening();
     this.strict = request.query() == null;
     this.text = Objects.requireNonNullElse(strict ? request.text() : request.query(), "");
-    this.table = table;
-    this.synonyms = synonyms;
+    this.vocabulary = vocabulary;
+    this.synonyms = vocabulary.synonyms();
     words = Analysis.FOLDED.words(text);
     terms = words.stream().map(Token::term).toList();
     checkLimit(words.size(), Limits.MAX_QUERY_WORDS, "words");
@@ -63,7 +63,7 @@ final class QueryWords {
   }
 
   TermCounts table() {
-    return table;
+    return vocabulary.table;
   }
 
   List<Wanted> wanted(String analyzer) {
@@ -142,7 +142,7 @@ final class QueryWords {
   private Variants variants(
       Token token, List<Token> tokens, Analysis analysis, Reach reach, boolean unfinished) {
     String typed = unfinished ? text.substring(token.start()) : null;
-    return new Variants(token.term(), token.stemIn(tokens), analysis, reach, typed, table);
+    return new Variants(token.term(), token.stemIn(tokens), analysis, reach, typed, vocabulary);
   }
 
   private static Wanted one(Token token, long words, Variants variants) {

@@ -64,7 +64,7 @@ final class SearchContext {
 
   QueryWords words() {
     if (words == null) {
-      words = new QueryWords(query, vocabulary.table, vocabulary.synonyms());
+      words = new QueryWords(query, vocabulary);
     }
     return words;
   }

@@ -46,6 +46,7 @@ final class Variants {
   private record Misspelt(Typos typos, Closeness closeness) {}
 
   private final TermCounts table;
+  private final SharedTerms shared;
   private final Analysis analysis;
   private final byte[] word;
 
@@ -59,6 +60,9 @@ final class Variants {
 
   private final List<Misspelt> misspelt = new ArrayList<>(0);
   private @Nullable TypoAutomaton typos;
+
+  /** What it may be a misspelling of, among the {@link #shared} terms. */
+  private final List<Listed> corrections = new ArrayList<>(0);
 
   /** About how many rows have the word in any form, or else finished, or else with typos too. */
   private long inForms;
@@ -78,8 +82,9 @@ final class Variants {
       Analysis analysis,
       Reach reach,
       @Nullable String unfinished,
-      TermCounts table) {
-    this.table = table;
+      Vocabulary vocabulary) {
+    this.table = vocabulary.table;
+    this.shared = EnglishForms.isLetters(term) ? vocabulary.shared : SharedTerms.NONE;
     this.analysis = analysis;
     this.word = term.getBytes(UTF_8);
     Analysis.Finished ends = unfinished == null ? null : analysis.finish(term, unfinished);
@@ -141,6 +146,9 @@ final class Variants {
           });
     }
     scanTypos(
+        shared.terms,
+        (closeness, t) -> corrections.add(new Listed(shared.terms.term(t), closeness)));
+    scanTypos(
         table,
         (closeness, t) -> {
           if (closeness == Closeness.ONE_TYPO || corrected < Matches.ENOUGH_ROWS) {
@@ -193,6 +201,9 @@ final class Variants {
   /** As {@link TextIndex#prefetch}, for what {@link #find} looks up. */
   void prefetch(TextIndex index, boolean beyond, Prefetch batch) {
     index.prefetch(word, beyond, batch);
+    for (Listed each : corrections) {
+      index.prefetch(each.term, beyond, batch);
+    }
     if (forms != null && !Arrays.equals(forms.stem(), word)) {
       index.prefetch(forms.stem(), beyond, batch);
     }
@@ -200,12 +211,7 @@ final class Variants {
 
   /** Gives the place of each variant that an index has, other than its {@link #completions}. */
   void find(TextIndex index, ObjIntConsumer<Closeness> found) {
-    for (Listed each : listed) {
-      int place = index.find(each.term);
-      if (place != TextIndex.ABSENT) {
-        found.accept(each.closeness, place);
-      }
-    }
+    findEach(listed, index, found);
     if (completions == null && startsSizes) {
       index.scanDigitsAfter(word, t -> found.accept(Closeness.COMPLETION, index.placeOf(t)));
     }
@@ -218,7 +224,21 @@ final class Variants {
             }
           });
     }
-    scanTypos(index, (closeness, t) -> found.accept(closeness, index.placeOf(t)));
+    if (shared.covers(index)) {
+      findEach(corrections, index, found);
+    } else {
+      scanTypos(index, (closeness, t) -> found.accept(closeness, index.placeOf(t)));
+    }
+  }
+
+  private static void findEach(
+      List<Listed> terms, TextIndex index, ObjIntConsumer<Closeness> found) {
+    for (Listed each : terms) {
+      int place = index.find(each.term);
+      if (place != TextIndex.ABSENT) {
+        found.accept(each.closeness, place);
+      }
+    }
   }
 
   boolean includes(byte[] term) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What a version knows of words, beside its segments' text indexes. */
 final class Vocabulary {
   final TermCounts table;
+  final SharedTerms shared;
   final SearchCache cache;
   private final List<List<String>> groups;
 
@@ -15,10 +16,12 @@ final class Vocabulary {
 
   Vocabulary(
       TermCounts table,
+      SharedTerms shared,
       List<List<String>> groups,
       SearchCache cache,
       @Nullable Vocabulary earlier) {
     this.table = table;
+    this.shared = shared;
     this.groups = groups;
     this.cache = cache;
     synonyms = earlier != null && earlier.groups.equals(groups) ? earlier.synonyms : null;
