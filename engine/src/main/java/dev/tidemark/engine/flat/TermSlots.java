@@ -62,7 +62,7 @@ final class TermSlots {
       if (value == 0) {
         return -1;
       }
-      int unmasked = value ^ hash << offsetBits;
+      int unmasked = value ^ (hash << offsetBits);
       if (unmasked >>> offsetBits == 0 && test.test(unmasked - 1)) {
         return unmasked - 1;
       }

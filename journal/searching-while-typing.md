@@ -1,0 +1,60 @@
+# A query at every keystroke of a large catalogue
+
+## The problem
+
+At 5 million rows, one letter took 1.7 s of CPU, and a word with one more letter 1.4 s. There were four causes:
+
+1. A letter starts a tenth of all terms, and each was opened as a list of its own in every index. Terms stood in hash order, so each was also a wait for memory.
+2. Every row with any word was scored, though only those with all could match.
+3. Forms and typos were sought in each index, among the terms that the summary lacks.
+4. To know those terms, the first search after each new summary looked up every term of every index in it. That froze searches for two seconds.
+
+## How it was measured
+
+The figures are mean ms of CPU on one thread, in the engine alone, for 40 searches of each kind and for every keystroke of 12 searches. The rows are made up, with a title and a body drawn unevenly from 150,000 words, in 64 segments. The machine was busy, with 2 to 10 runnable threads for each core, so cache misses were dear and runs differ by up to a half. Ranges are of three alternating runs, and other figures are of one. 0.5.0's run had no warm-up, so its figures under about 30 ms are too high. `tidemark bench typing` times such searches through HTTP.
+
+Every variant gave the very answers of 0.5.0, scores included. So did formats 3 and 6 for 3,000 searches with typos, weights and highlights, of 92,331 real grocery products with lines of program text as a second field, under two pairs of analyzers.
+
+| | keystroke | one letter | a word and a letter | a typo | two words | three |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 225 | 1,665 | 1,417 | 206 | 14.7 | 29.3 |
+| the new matching, on indexes of format 3 | 51 | 415 | 267 | 112 | 8.1 | 12.0 |
+| with format 6 | 4.9 to 6.8 | 32 to 42 | 2.7 to 3.2 | 17.4 to 18.4 | 1.9 to 2.3 | 3.9 to 4.4 |
+| with the shared dictionary too | | | | 6.0 | | |
+
+## What each change gains alone
+
+Each row takes one change out of the third row above, but for the last, which adds one.
+
+| change | search | without | with |
+| --- | --- | --- | --- |
+| stored rows for starts (`PrefixLists`) | one letter | 246 to 285 | 32 to 42 |
+| | a word and a letter | 110 to 131 | 2.7 to 3.2 |
+| matching from the rarest word before scoring (`Candidates`) | a word and a letter | 48 to 54 | 2.7 to 3.2 |
+| | three words | 15.5 to 15.8 | 3.9 to 4.4 |
+| stems in the hash table (`TermSlots`) | three words | 11.9 to 12.2 | 3.9 to 4.4 |
+| a stored tree of starts (`TermTrie`) | a typo | 69 to 87 | 17.4 to 18.4 |
+| | two words | 3.5 to 4.7 | 1.9 to 2.3 |
+| one dictionary for a slice (`SharedTerms`) | a typo | 17.4 to 18.4 | 5.8 to 7.5 |
+
+The last range is of a trial without a bound on memory. The freeze went with the list of terms that the summary lacks: nothing that is kept for an index depends on the summary any more. While a million rows grew by 6%, the slowest search took 33 ms.
+
+## The choices
+
+**Bits for starts, not lists of rows.** A list takes 3 bytes for each row at each depth, which would be most of an index again. A bit for each row of the segment is smaller for every start that is worth storing. Rarer starts are joined during the search, which is cheap once their terms are neighbours. Scores stay the same because only a row's best completion counts, and that depends only on the row's length and its most repeats.
+
+**Both a tree and a dictionary.** The first plan was the tree alone, since it is stored, charged and needs nothing of a view. The guess was 5 to 8 ms for a typo. It took 25, half of that in waiting for the terms under its leaves. Two bytes of each term beside the leaves, and a walk that fetches a depth at a time, brought it to 17. The dictionary is three times as fast as that, but its size depends on how much the segments' words overlap, and a charge is fixed before any node knows that. So it lives in the 128th of the indexes' length that was charged already, and an index that does not fit uses its tree. A catalogue with millions of distinct words will mostly use trees. Taking in an index of 100,000 terms adds about 9 ms to the opening of the view that first has it.
+
+**Format 3 for small indexes.** Below 1,024 rows, and below 16,384 in a seal, an index is written as before, so small writes cost no more to build.
+
+**Idle cores.** A search judges its pace after its first segments, and asks for a helper for each 0.75 ms that is left. Helpers take segments from one counter, so none is waited for until it has begun. Deciding by the kind of search would have split light ones too. A thread that has had to wait for a core asks for no help.
+
+## What it costs
+
+Text indexes are 22% larger on the made-up rows and 18% on the real ones. Rebuilding them from rows took 58 s of CPU where it took 39. An index whose terms are nearly all short, rare and inflected would grow by a third, so it stays in format 3.
+
+In an index of format 3 that the dictionary does not cover, forms and typos are now sought among all terms. That is slower than before where the summary listed them all.
+
+## What is left
+
+Two or three words take about 15 µs in each index, mostly in waits for memory: a slot, a term, the tree, and the first lines of each list. Fewer and larger segments would cut that in proportion. One letter takes about 10 ns for each of 3.6 million matches, all of which are scored. Where only the total and a page are wanted, a bound by length could pass over most. That was not built.
