@@ -35,6 +35,8 @@ A value is rounded when it is parsed. Its step has 16 significant bits, so that 
 
 A search's vector is rounded too. A product is then a sum of whole numbers, which SIMD gives alike on every machine, so it can lead the walk. Such a field has no sketches: with them a vector of 768 would take over 1,200 bytes. The graph is built from the bytes, so a worker's heap goes with the segment's size as before.
 
+With `typing --quantize --rows 1500000`, a whole row with a vector of 384 took 467 bytes, where floats took 1,630 without sketches. Recall against the floats' true neighbours was 0.987.
+
 ## What is left
 
 FAISS walks one graph, and we walk one for each shard. Passing the best score from one graph to the next would make hits depend on which shards share a node. By the profile, half of the time is waiting for sketches and links, and a sixth is the scan of small segments that have no graph.
