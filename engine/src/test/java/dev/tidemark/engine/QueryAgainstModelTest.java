@@ -175,18 +175,6 @@ class QueryAgainstModelTest {
         .toList();
   }
 
-  private static Stream<String> fused(List<String> byWords, List<String> byVector) {
-    var scores = new HashMap<String, Float>();
-    for (List<String> side : List.of(byWords, byVector)) {
-      for (int place = 0; place < Math.min(50, side.size()); place++) {
-        scores.merge(side.get(place), 1f / (61 + place), Float::sum);
-      }
-    }
-    return scores.keySet().stream()
-        .sorted()
-        .sorted(Comparator.comparingDouble(id -> -scores.get(id)));
-  }
-
   private static void checkCounts(SearchRequest request, SearchResponse answer, List<Row> matches) {
     assertThat(answer.total()).as("%s", request).isEqualTo(matches.size());
     for (String field : request.facets()) {

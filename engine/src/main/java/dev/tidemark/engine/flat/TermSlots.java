@@ -78,7 +78,7 @@ final class TermSlots {
   }
 
   private static int firstSlot(int hash, int slots) {
-    return (int) (Integer.toUnsignedLong(hash) * slots >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(hash) * slots) >>> Integer.SIZE);
   }
 
   private static int bitsOf(int termsLength) {

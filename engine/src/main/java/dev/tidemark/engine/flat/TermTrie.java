@@ -154,7 +154,7 @@ final class TermTrie {
   }
 
   private static int label(long node) {
-    return (int) (node >>> 2 * NUMBER_BITS);
+    return (int) (node >>> (2 * NUMBER_BITS));
   }
 
   private long node(int number) {
