@@ -81,10 +81,12 @@ class ShopSearchTest {
         """
         {"copies": 1, "fields": {"title": "text", "look": {"type": "vector", "dimensions": 2}}}""";
     nodes.getFirst().put("/v1/collections/hybrid", fields).ok();
-    String row = "{\"id\":\"p%d\",\"title\":\"%s\",\"look\":[10,%d]}";
     String lines =
         IntStream.range(0, 200)
-            .mapToObj(n -> row.formatted(n, n < 197 ? "kettle" : "tent", n))
+            .mapToObj(
+                n ->
+                    "{\"id\":\"p%d\",\"title\":\"%s\",\"look\":[10,%d]}"
+                        .formatted(n, n < 197 ? "kettle" : "tent", n))
             .collect(Collectors.joining("\n"));
     long change = client.write("hybrid", lines.getBytes(UTF_8), UUID.randomUUID().toString());
 

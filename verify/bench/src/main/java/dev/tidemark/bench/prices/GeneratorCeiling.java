@@ -136,9 +136,7 @@ public final class GeneratorCeiling {
     }
     long cpu = cpuNanosWithout(servers) - cpuBefore.join();
     double seconds = Clock.secondsSince(schedule.origin());
-    ManagementFactory.getMemoryMXBean().gc();
-    long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    Reference.reachabilityFence(shops);
+    long heap = liveHeapWith(shops);
     return new Measured(
         meters.saves().timings().all().finished() / seconds,
         meters.searches().timings().all().finished() / seconds,
@@ -146,6 +144,15 @@ public final class GeneratorCeiling {
         meters.freshness().timings().all(),
         cpu / 1e9 / seconds,
         heap);
+  }
+
+  private static long liveHeapWith(Object kept) {
+    try {
+      ManagementFactory.getMemoryMXBean().gc();
+      return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    } finally {
+      Reference.reachabilityFence(kept);
+    }
   }
 
   private static long cpuNanosWithout(EventLoopGroup servers) {

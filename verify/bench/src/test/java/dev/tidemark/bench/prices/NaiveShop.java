@@ -39,7 +39,7 @@ final class NaiveShop {
   }
 
   long newest() {
-    return versions.size() - 1;
+    return versions.size() - 1L;
   }
 
   long save(String body) {
