@@ -59,6 +59,9 @@ public final class Loader implements AutoCloseable {
    */
   static final String DELIVERY_LOSS = "delivery_loss";
 
+  /** The share of loads that find no peer, though deliveries still arrive. */
+  static final String PEER_LOSS = "peer_loss";
+
   /** A broken store fails every load at each retry, so one failure is logged in this long. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -126,7 +129,7 @@ public final class Loader implements AutoCloseable {
     StoredObject object = load.object();
     events.log(Kind.LOAD, object);
     running.put(load, new CompletableFuture<>());
-    Peers peers = faults.strikes(DELIVERY_LOSS) ? Peers.NONE : others;
+    Peers peers = faults.strikes(DELIVERY_LOSS) || faults.strikes(PEER_LOSS) ? Peers.NONE : others;
     CompletableFuture<Resident> loaded =
         object.isSmall() ? loadSmall(load, peers) : loadLarge(load, peers);
     var _ =

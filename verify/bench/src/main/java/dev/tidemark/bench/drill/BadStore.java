@@ -26,7 +26,7 @@ record BadStore(double hangShare, int hangSeconds) implements Drill {
   /** Long enough to delete a file between its upload and its load. */
   private static final String SLOW_START = "p50_ms=3000,p99_ms=3000";
 
-  /** Too large for a worker to hand to the nodes, so that it must come from the store. */
+  /** Too large for the log, so that it is saved in the store. */
   private static final int SEAL_ROWS = 4_000;
 
   @Override
@@ -34,7 +34,7 @@ record BadStore(double hangShare, int hangSeconds) implements Drill {
     Subject subject = run.subjects().getFirst();
     loseCompactionOutput(run, subject);
     loseSeal(run, subject);
-    Steps.slowStore(run, Steps.nodes(run), "hang=" + hangShare);
+    Steps.slowSeals(run, Steps.nodes(run), "hang=" + hangShare);
     long end = Clock.after(Duration.ofSeconds(hangSeconds));
     while (!Clock.isPast(end)) {
       Steps.rewrite(run, subject, SEAL_ROWS);
@@ -66,7 +66,7 @@ record BadStore(double hangShare, int hangSeconds) implements Drill {
   /** One copy has loaded it, and must put it back for the other. */
   private static void loseSeal(Run run, Subject subject) {
     String slow = Steps.status(run, subject).placement().getFirst().node();
-    Steps.slowStore(run, List.of(run.testbed().local().process(slow)), SLOW_START);
+    Steps.slowSeals(run, List.of(run.testbed().local().process(slow)), SLOW_START);
     Set<Path> before = files(run, subject);
     CompletableFuture<Boolean> seal =
         Steps.inBackground(() -> Steps.rewrite(run, subject, SEAL_ROWS));
@@ -78,6 +78,8 @@ record BadStore(double hangShare, int hangSeconds) implements Drill {
         System.nanoTime(),
         Steps.CONVERGE,
         () -> seal.isDone() && Steps.status(run, subject).state() == State.SETTLED);
+    boolean putBack = Files.exists(store(run).resolve("restored"));
+    run.tally().require("the lost seal was put back", putBack, putBack ? "yes" : "no");
     Steps.slowStore(run, Steps.nodes(run), "");
   }
 
@@ -87,9 +89,13 @@ record BadStore(double hangShare, int hangSeconds) implements Drill {
     run.tally().require(what + " were there to lose", !lost.isEmpty(), lost.size() + " files");
   }
 
+  private static Path store(Run run) {
+    return run.testbed().local().dir().resolve("store");
+  }
+
   private static Set<Path> files(Run run, Subject subject) {
-    Path store = run.testbed().local().dir().resolve("store");
-    try (Stream<Path> files = Files.list(store.resolve("" + Steps.status(run, subject).id()))) {
+    try (Stream<Path> files =
+        Files.list(store(run).resolve("" + Steps.status(run, subject).id()))) {
       return files.collect(Collectors.toSet());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -21,7 +21,7 @@ record Churn(int loadSeconds, int newerSeconds) implements Drill {
   @Override
   public void perform(Run run) {
     Subject subject = run.subjects().getFirst();
-    Steps.slowSeals(run, Steps.linkFor(run, subject, loadSeconds));
+    Steps.slowSeals(run, Steps.nodes(run), Steps.linkFor(run, subject, loadSeconds));
     long start = System.nanoTime();
     // It leaves a few rows for the seals that are sent before it is acknowledged.
     CompletableFuture<Boolean> load =

@@ -42,17 +42,21 @@ final class Steps {
     return seconds;
   }
 
-  /** Adds to the workload's own conditions for the store, on some processes. */
+  /**
+   * Adds to the workload's own conditions for the store, on some nodes. They then find no peers,
+   * from which they would load without meeting those conditions.
+   */
   static void slowStore(Run run, List<LocalProcess> processes, String conditions) {
-    slowStore(run, processes, conditions, Map.of());
+    slowStore(
+        run, processes, conditions, conditions.isEmpty() ? Map.of() : Map.of("peer_loss", 1.0));
   }
 
   /**
    * Slows every way by which a seal reaches the nodes. A worker would otherwise send its objects
    * straight to them, and a load of 90 s took 1.2 s (the guard in {@link Churn}).
    */
-  static void slowSeals(Run run, String conditions) {
-    slowStore(run, nodes(run), conditions, Map.of("delivery_loss", 1.0));
+  static void slowSeals(Run run, List<LocalProcess> nodes, String conditions) {
+    slowStore(run, nodes, conditions, Map.of("delivery_loss", 1.0));
   }
 
   private static void slowStore(

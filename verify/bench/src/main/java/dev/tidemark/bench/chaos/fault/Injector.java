@@ -30,6 +30,9 @@ final class Injector {
           "corrupt=0.3",
           "corrupt=1");
 
+  /** A node that can load from a peer never meets a fault of the store. */
+  static final Map<String, Double> NO_PEERS = Map.of("peer_loss", 1.0);
+
   /** A fault in force. */
   record Active(String what, Runnable cure) {}
 
@@ -96,7 +99,7 @@ final class Injector {
         yield hook(
             "store " + conditions + " for",
             oneOrAll(dice, users),
-            new FaultPlan(Set.of(), Set.of(), Map.of(), 0, conditions, Map.of()));
+            new FaultPlan(Set.of(), Set.of(), Map.of(), 0, conditions, NO_PEERS));
       }
       case FAILING_FREES ->
           knob("free_failure", pick(dice, List.of(0.2, 1.0)), oneOrAll(dice, cluster.nodes()));

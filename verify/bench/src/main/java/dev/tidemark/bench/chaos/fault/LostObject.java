@@ -10,6 +10,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionStatus.CopyState;
 import dev.tidemark.model.status.CollectionStatus.CopyStatus;
+import dev.tidemark.wire.FaultPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -86,6 +89,9 @@ final class LostObject {
 
   /** Puts the file back afterwards: its other objects would be lost for good in a later wipe. */
   private boolean recovers(List<LocalProcess> wiped, Path file, byte[] whole) throws IOException {
+    Runnable showPeers =
+        machines.hook(
+            cluster.nodes(), new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Injector.NO_PEERS));
     Runnable restart = machines.kill(wiped, Disk.EMPTY);
     Clock.sleep(Duration.ofSeconds(2));
     restart.run();
@@ -96,6 +102,7 @@ final class LostObject {
       recovered = watcher.wholeStatus(collection).filter(LostObject::isWhole).isPresent();
     }
     replace(file, whole);
+    showPeers.run();
     return recovered;
   }
 
