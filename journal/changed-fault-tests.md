@@ -627,3 +627,47 @@ behind a partition may. That one would go on acknowledging writes, and the first
 them, at the next write. The request to fence now waits in the paused socket, and may close the fence too.
 But the scripts look only 30 s after the waking, with the first cell up, so they never showed that sleep
 alone closes it. `GhostCellTest` does, and also requires the refusal first.
+
+## For 0.6.0
+
+A model that wrote none of them read the changes since 69b66abe to the fault tests, the simulator, chaos, the drills and the guards, including those that came with the tail. It wrote the mends below itself, so those have had no second reader. The machine was heavily overloaded during its runs.
+
+### Faults of the store that no longer reached a node
+
+| test | verdict |
+| --- | --- |
+| `bad-store` | **It passed without its fault.** Even with peers hidden, the worker handed the "lost" seal to both copies: that step took 0.35 s, and nothing was put back. The drill now drops those deliveries, and a new guard requires that something was put back. The step takes 35 s, and all 17 guards pass. |
+| `slow-compaction`; chaos's `store`, `lost_rows` and `lost_index` | **Weaker, though unchanged**, since a node can now load from a peer. They now set the knob `peer_loss`, which leaves a node the sources that it had in 0.5.0. `ChaosTest`'s run of those faults passes. `slow-compaction` was not run. |
+
+### Weaker with the tail, and mended
+
+| test | verdict |
+| --- | --- |
+| `LoggedSealsTest` became `TailOutageTest`. | As strict for entries. But small writes beside a draft are still seals in the log, and no test took those through lost disks, a backup and their bound. Both tests now run both ways. The gauge counts such a seal twice, since the draft's trail has it too. |
+| `simulate --calls` | 95% of its writes went to tails, so no seal was shared and few writes lay in a paused worker. `--calls` sends all to workers again, and `--calls --tails` is the new run. That catches a mutant whose append ignores its key and token. |
+| The simulator's `Convergence` | While any of a node's collections had a tail, it excused all of that node's lines and built parts, and a run could end so. It now waits for every flush, and then requires exactly the objects of current. It catches a mutant that never flushes a quiet tail. |
+| The simulator's `NodeMemory` | Lines counted against the budget only in a report. They now count after each of the keeper's turns. The figure for lines is still the keeper's own, so a line that it forgot to charge would not show. |
+| `FinalRepliesTest`'s refused write and its twin | The node now refuses a small bad write itself, so the paused worker got nothing. The test sends several that are just too large for a tail. |
+| `OldDiskCheckTest` | Its served version always equalled its base's, so the old rule would have passed too. A new case has a longer tail on a base that the log knows. |
+
+The new `LengthCheck` **gave false alarms**, in seeds 124, 157 and 238 of `--tails`. In 157, which was traced, a late command from the last term ended the check's record of a feed that the node rightly kept. It now keeps feeds by session and sequence.
+
+### Two tests that outlive their guards
+
+We took the token's revision and expiry out of `CallRules`. Both changed cases of `FrozenNodeTest` then failed with overwritten rows, and so did `RecreatedCollectionTest`'s copy in a paused node. So these are as strict.
+
+`RecreatedCollectionTest.aSpareCopyInAPausedWorker` and the twin in `FinalRepliesTest` still passed, even without the fence before a refusal. They do so without the tail too. We believe that the node calls its spare copy off before the worker wakes, and did not trace that. Neither test is evidence for those rules.
+
+### As strict, by reading
+
+| change | verdict |
+| --- | --- |
+| The simulator's `History`, `CommandCheck` and `Client` | Entries get the checks of seals, and a served length may not go back. Only `--tails` appends, so the scripted scenarios, `--loaded` and `--packed` say nothing of tails. With appends forced on, 40 packed and 30 loaded seeds passed once. |
+| `SharedSealsTest`, `TraceTest` | A draft keeps their writes on the old path, with the old checks. |
+| `TracesTest`; the keeper's and barrier's tests; the tests of the wire, the log and formats | Only their set-up changed. `RecordCodecTest` reads a record of another shape, by design. |
+| `DivergenceTest` | Stricter about serving: nobody may, where a majority did. Repair after an upgrade now takes an operator, by design. The other checks moved to another case. |
+| `OldCopyTest`, `PassageTest`, chaos's `Pipeline`; more event loops everywhere | Stricter. |
+| `TenancyTest`, `JobTest`, `DeliveriesTest`, `S3FailureTest` | They check the same through other calls. |
+| `soak`'s trends, the auditor, the search guard, the steps of `.ci/run` | Moved, with the same limits. |
+
+The cases of `DiskCacheTest` and `KeptInputsTest`, and `DownloadTest`'s late file, went to the object cache's tests. They were not compared one by one.
