@@ -22,3 +22,7 @@ A paused leader, or a machine that loses power, closes nothing and still costs t
 ## What failed
 
 The first version timed out in one stop of four on real processes, and writes then waited for 2.4 s. `Appender` does not tell Ratis of a follower's confirmation if the entry is committed already, and Ratis waits for just that to tell the heir to stand. `HandOverTest` now stages it. A leader that had handed over also logged an error for each of its successor's requests while it closed, and now refuses them.
+
+## Figures
+
+**The target, 0.5 s for a stop, is not shown to be met.** No run had a quiet machine. With a load average above 60 on 32 cores, four new clusters of one node each saved nothing for 0.42, 0.43, 0.53 and 0.61 s at their leader's stop. The heir led after 0.12 to 0.19 s, and its planner started after 0.17 to 0.28 s. We did not trace the rest. Four kills cost 0.40 to 0.75 s.
