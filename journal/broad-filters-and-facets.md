@@ -31,6 +31,22 @@ With a mask in place of the count, "in stock, sorted" took 1.4. Starting the wal
 
 `tidewell`'s kinds of search were timed in turns with 0.5.0's engine, in one process, on segments of 1,500 and of 9,000 rows. Each was within 4% of what it had been, and vector searches took a tenth less.
 
+## Through HTTP
+
+Mean ms beside 20 writes a second, as the range of three alternating runs on a quiet machine of 32 cores: `typing --seed 830417 --searches 50`. The start is commit d116c479.
+
+| search | before | after |
+| --- | --- | --- |
+| boost alone | 133 to 139 | 1.4 to 1.7 |
+| `any`, sorted | 98 to 102 | 2.4 to 3.0 |
+| in stock, sorted | 54 to 56 | 1.06 to 1.36 |
+| and a price range | 48 to 53 | 6.6 to 7.1 |
+| a category, four facets | 26 | 13 to 15 |
+| in stock, four facets | 369 to 391 | 39 to 41 |
+| all rows, four facets | 50 to 60 | 12 to 15 |
+
+The aim for "in stock, sorted" was 1 ms. Its median is 0.85 to 0.96, and a few searches of 5 ms lift the mean. Those were not traced. The node had run for only half a minute.
+
 ## Where the shared ordinals live
 
 A slice builds them as it opens, and only if a segment of 8,192 rows or more has come or gone. Other slices share their predecessor's. They fit in what a rows object is already charged for the heap, less four bits a row for its marks, so no charge changed. Values that find no room are hashed as before. Rows under 64 bytes leave no room at all.
