@@ -53,7 +53,25 @@ The last range is of a trial without a bound on memory. The freeze went with the
 
 Text indexes are 22% larger on the made-up rows and 18% on the real ones. Rebuilding them from rows took 58 s of CPU where it took 39. An index whose terms are nearly all short, rare and inflected would grow by a third, so it stays in format 3.
 
+Light `text` searches at first cost 1.09 times what they did in 0.5.0, since fetching ahead walked the hash table a second time. Looking at only three slots there, without a branch, made it 0.95. Those are medians of about 200 alternations of both releases in one JVM, on the grocery rows.
+
 In an index of format 3 that the dictionary does not cover, forms and typos are now sought among all terms. That is slower than before where the summary listed them all.
+
+## Through HTTP
+
+One run of `tidemark bench typing --searches 150`, before the shared dictionary, on the same busy machine. The time is close to the CPU time, so the split gained little there. What it gains on idle cores was not measured.
+
+| ms | mean | p95 | max | CPU |
+| --- | --- | --- | --- | --- |
+| a keystroke | 12.2 | 43 | 94 | 9.7 |
+| one letter | 53 | 116 | 157 | 54 |
+| a word and a letter | 8.0 | 17 | 30 | 5.1 |
+| a typo | 25 | 61 | 85 | 23 |
+| two words | 5.1 | 11 | 17 | 3.9 |
+| three words | 7.4 | 17 | 28 | 5.6 |
+| keystrokes while it grows by a tenth | 24 | 78 | 258 | 18 |
+
+With the dictionary, at 500,000 rows and twelve runnable threads for each core, a typo took 14 ms of CPU. That was not traced. So few indexes probably do not pay for a dictionary.
 
 ## What is left
 

@@ -14,6 +14,8 @@ import org.apache.lucene.util.StringHelper;
  * spare a reader from looking at the terms of neighbouring slots.
  */
 final class TermSlots {
+  private static final int LIKELY_SLOTS = 3;
+
   private final ByteBuffer bytes;
   private final int count;
   private final int start;
@@ -67,6 +69,19 @@ final class TermSlots {
         return unmasked - 1;
       }
     }
+  }
+
+  /** A key's offset if it is in one of its first few slots, as most are, and otherwise -1. */
+  int guess(byte[] key) {
+    int hash = hashOf(key);
+    int first = firstSlot(hash, count);
+    int offset = 0;
+    // Which slot has it is hard to predict, so nothing branches on that.
+    for (int slot = first; slot < Math.min(count, first + LIKELY_SLOTS); slot++) {
+      int unmasked = bytes.getInt(start + Integer.BYTES * slot) ^ (hash << offsetBits);
+      offset = Math.max(offset, unmasked & (((unmasked >>> offsetBits) - 1) >> 31));
+    }
+    return offset - 1;
   }
 
   void prefetch(byte[] key, Prefetch batch) {

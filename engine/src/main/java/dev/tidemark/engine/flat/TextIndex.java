@@ -237,7 +237,7 @@ final class TextIndex implements IndexObject, Dictionary {
       // The bucket may be empty and last.
       batch.add(bytes, beyond ? entries + bytes.getInt(slotOf(term)) - 1 : slotOf(term));
     } else if (beyond) {
-      batch.add(bytes, entries + guides.slots.find(term, _ -> true));
+      batch.add(bytes, entries + guides.slots.guess(term));
     } else {
       guides.slots.prefetch(term, batch);
     }
