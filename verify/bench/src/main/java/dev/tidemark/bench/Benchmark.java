@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public record Benchmark(
     Plan plan, @Nullable Path record, @Nullable Instant startAt, Consumer<String> progress) {
 
+  /** A drill's bad settings are refused before any process is started. */
+  public Benchmark {
+    var _ = Drills.of(plan.workload());
+  }
+
   /** Starts the cluster that the workload asks for. */
   public Testbed startCluster(Path dir) {
     Workload.Cluster shape = plan.workload().cluster();

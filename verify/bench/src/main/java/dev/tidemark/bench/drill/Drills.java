@@ -50,7 +50,11 @@ public final class Drills {
     try {
       return MAPPER.treeToValue(drill, Drill.class);
     } catch (JacksonException e) {
-      throw new IllegalArgumentException("drill: " + e.getOriginalMessage(), e);
+      String problem =
+          e.getCause() instanceof IllegalArgumentException bad
+              ? bad.getMessage()
+              : e.getOriginalMessage();
+      throw new IllegalArgumentException("drill: " + problem, e);
     }
   }
 }

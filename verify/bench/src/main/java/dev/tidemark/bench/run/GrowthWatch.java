@@ -29,6 +29,13 @@ public record GrowthWatch(
   /** What grew evenly from the start would gain a fifth between those quarters of ten minutes. */
   private static final double LATE_GROWTH = 1.1;
 
+  /**
+   * In MiB, threads or files. At 40 writes a second, a log went from 5 to 9 MiB between snapshots
+   * that were further apart than a quarter. At 15,000, four bytes for each write are more than
+   * this.
+   */
+  private static final double SLACK = 16;
+
   private static final double MIB = 0x1p20;
 
   /** Returns once the schedule is over, and its findings are in the tally. */
@@ -49,8 +56,8 @@ public record GrowthWatch(
         sample(Role.COORDINATOR, late);
       }
     }
-    trends.conclude(tally, GROWTH);
-    late.conclude(tally, LATE_GROWTH);
+    trends.conclude(tally, GROWTH, SLACK);
+    late.conclude(tally, LATE_GROWTH, SLACK);
   }
 
   private void sample(Role role, Trends trends) {

@@ -18,8 +18,11 @@ public final class Trends {
     byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(sample);
   }
 
-  /** Requires each one's last quarter to be at most {@code growth} times its second. */
-  public void conclude(Tally tally, double growth) {
+  /**
+   * Requires each one's last quarter to be at most {@code growth} times its second, plus {@code
+   * slack}.
+   */
+  public void conclude(Tally tally, double growth, double slack) {
     byName.forEach(
         (name, samples) -> {
           var lows = new double[4];
@@ -29,7 +32,8 @@ public final class Trends {
             lows[quarter] = Collections.min(samples.subList(from, to));
             tally.figure("%s, lowest in quarter %d".formatted(name, quarter + 1), lows[quarter]);
           }
-          tally.require(name + " stay flat", lows[3] <= growth * lows[1], Arrays.toString(lows));
+          tally.require(
+              name + " stay flat", lows[3] <= growth * lows[1] + slack, Arrays.toString(lows));
         });
   }
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.bench.workload;
 
 import dev.tidemark.local.Role;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -206,7 +208,7 @@ public record Workload(
 
   private static void require(boolean condition, String message) {
     if (!condition) {
-      throw new IllegalArgumentException(message);
+      throw new TidemarkException(ErrorCode.BAD_REQUEST, message);
     }
   }
 }

@@ -14,7 +14,7 @@ class TrendsTest {
       trends.add("leaks", 100 + 50 * (sample % 17) + sample);
     }
     var tally = new Tally(_ -> {}, () -> {});
-    trends.conclude(tally, 1.2);
+    trends.conclude(tally, 1.2, 0);
     assertThat(tally.findings()).extracting(Guard::passed).containsExactly(true, false);
   }
 }
