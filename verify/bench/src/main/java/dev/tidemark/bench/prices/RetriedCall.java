@@ -25,9 +25,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call, sent as often as it takes, by the same rules as the Java client's. A retryable refusal
- * or a broken connection sends it to another node, after a growing pause from the third time on. If
- * its node falls silent, it is also sent to another, and the first answer wins.
+ * One call, sent as often as it takes, with the Java client's pauses. A retryable refusal or a
+ * broken connection sends it to another node, after a growing pause from the third time on. If its
+ * node falls silent, it is also sent to another, and the first answer wins.
  *
  * <p>No attempt is called off. A node fences a write whose connection is closed, and the load would
  * then be one of fences.
