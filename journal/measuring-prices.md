@@ -35,6 +35,8 @@ The target is tens of thousands of small writes a second, with freshness p99 wit
 
 At 40,000, freshness against this server had a p99 of 7 to 9 ms, which is what the generator adds to a result. It is on time up to some rate between 40,000 and 120,000.
 
+One run of 30 minutes at 40,000 was on a machine that other work overloaded up to ten times. It made only 23,833 writes a second and shed the rest, so it shows only that memory is bounded: it kept within its heap of 4 GiB, and ended with 180 MiB live.
+
 ## What went wrong
 
 These were found on a machine that other work overloaded four or five times, so compare each pair only with itself.
