@@ -13,10 +13,17 @@ class BadQuery(Exception):
     pass
 
 
+def read(name: str, text: str) -> dict[str, int]:
+    """A file is a JSON object of numbers by id, or plain numbers, which hide none."""
+    if text.lstrip().startswith("{"):
+        return dict(json.loads(text))
+    return {f"{name} {place}": int(number) for place, number in enumerate(text.split())}
+
+
 def answer(method: str, call: dict[str, Any]) -> Any:
     match method:
         case "load":
-            rows[call["object"]] = json.loads(Path(call["path"]).read_text())
+            rows[call["object"]] = read(call["object"], Path(call["path"]).read_text())
         case "open":
             if any(segment["object"] not in rows for segment in call["segments"]):
                 raise LookupError("a segment is not loaded")

@@ -73,12 +73,22 @@ class ClusterTest(unittest.TestCase):
         hits = self.client.search(self.name, {"min_change": change})["hits"]
         self.assertEqual([hit["id"] for hit in hits], ["b"])
 
+    def upload(self, name: str, text: str) -> dict[str, Any]:
+        (self.folder / "file").write_text(text)
+        where = [f"--store={self.folder}/store", f"--url={self.nodes[0]['url']}"]
+        upload = [LAUNCHER, "segment", "upload", name, self.folder / "file", *where]
+        return {"shards": "0", "rows": json.loads(subprocess.check_output(upload))}
+
+    def test_the_smallest_engine_reads_plain_numbers_beside_rows(self) -> None:
+        made = self.client.call("PUT", "/v1/collections/plain", {"engine": "sum", "shards": 1})
+        segments = [self.upload("plain", text) for text in ("1 2\n2", "30", '{"0": 400}')]
+        seal = {"type": "seal", "segments": segments}
+        change = self.client.submit("plain", {"collection_id": made["id"], "change": seal})
+        self.assertEqual(self.client.query("plain", "sum", change)["result"], 435)
+
     def test_withdraws_a_seal_that_its_engine_refuses(self) -> None:
         made = self.client.call("PUT", "/v1/collections/own", {"engine": "sum", "shards": 1})
-        (self.folder / "bad").write_text("no JSON")
-        where = [f"--store={self.folder}/store", f"--url={self.nodes[0]['url']}"]
-        upload = [LAUNCHER, "segment", "upload", "own", self.folder / "bad", *where]
-        segment = {"shards": "0", "rows": json.loads(subprocess.check_output(upload))}
+        segment = self.upload("own", "no numbers")
 
         def submit(**change: Any) -> int:
             return self.client.submit("own", {"collection_id": made["id"], "change": change})
