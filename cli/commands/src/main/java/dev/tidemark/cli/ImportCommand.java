@@ -187,6 +187,7 @@ final class ImportCommand implements Callable<Integer> {
     if (existing.isEmpty()) {
       admin.create(collection, definition.with(fields).withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
+      job.watchStream(collection, source);
       if (replacement != null) {
         replacement.begin(fields, fields, definition.shards);
       }

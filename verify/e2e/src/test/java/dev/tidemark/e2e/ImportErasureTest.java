@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** An import erases no field that its input has no column for, unless it is told to. */
@@ -95,6 +98,28 @@ class ImportErasureTest {
     assertThat(run.waitFor()).isEqualTo(1);
     assertThat(log).content().contains("line 10502: ", "--clear stock", "Saved 10,500 rows");
     assertThat(row("stocked").has("stock")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-new"})
+  void aStreamKeepsAFieldThatIsAddedWhileItRuns(String suffix) throws Exception {
+    String name = shop + suffix;
+    String line = "{\"id\":\"late\",\"title\":\"Yew\",\"stock\":1,\"body\":\"x\",\"look\":[1,0]}\n";
+    Path log = dir.resolve("log");
+    Process run = Cli.process(log, "import", name, "-", "--url=" + Clusters.shared().url()).start();
+    try (var feed = run.outputWriter()) {
+      feed.write(line);
+      feed.flush();
+      while (!cli.run("search", name, "--id=late").out().contains("Yew")) {
+        assertThat(run.waitFor(Duration.ofMillis(100))).isFalse();
+      }
+      cli.ok("import", name, file("id,shelf\nlate,top\n"), "--patch", "--field=shelf:keyword");
+      feed.write(line);
+    }
+
+    assertThat(run.waitFor()).isEqualTo(1);
+    assertThat(log).content().contains("--clear shelf");
+    assertThat(cli.json("search", name, "--id=late").at("/hits/0/row").has("shelf")).isTrue();
   }
 
   private JsonNode row(String id) {

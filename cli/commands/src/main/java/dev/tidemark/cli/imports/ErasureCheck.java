@@ -31,7 +31,8 @@ final class ErasureCheck {
   private static final long MAX_HELD_BYTES = 4 << 20;
 
   private final TidemarkClient client;
-  private final List<CollectionStatus> replaced;
+  private final String target;
+  private final int maxHeldLines;
   private final Predicate<String> mustKeep;
   private final List<Line> held = new ArrayList<>();
   private long heldBytes;
@@ -39,23 +40,29 @@ final class ErasureCheck {
   /**
    * @param target the rows of a draft replace its collection's too, once it is published
    * @param mustKeep says of a field that no column has filled it so far, and no flag clears it
+   * @param maxHeldLines how many lines are looked up together
    */
-  ErasureCheck(TidemarkClient client, String target, Predicate<String> mustKeep) {
+  ErasureCheck(TidemarkClient client, String target, Predicate<String> mustKeep, int maxHeldLines) {
     this.client = client;
     this.mustKeep = mustKeep;
-    this.replaced =
-        Stream.of(target, DraftName.owner(target)).distinct().map(client.admin()::status).toList();
+    this.target = target;
+    this.maxHeldLines = Math.min(maxHeldLines, Limits.MAX_IDS);
   }
 
-  /** Whether any line could fail it. */
+  /** Asked for each look-up, since others add fields and write while an import runs. */
+  private Stream<CollectionStatus> replaced() {
+    return Stream.of(target, DraftName.owner(target)).distinct().map(client.admin()::status);
+  }
+
+  /** Whether any line could fail it now. */
   boolean isNeeded() {
-    return replaced.stream().anyMatch(collection -> !fieldsAtRisk(collection).isEmpty());
+    return replaced().anyMatch(collection -> !fieldsAtRisk(collection).isEmpty());
   }
 
   void add(Line line, Consumer<Line> onward) {
     held.add(line);
     heldBytes += line.heapBytes();
-    if (held.size() == Limits.MAX_IDS || heldBytes >= MAX_HELD_BYTES) {
+    if (held.size() >= maxHeldLines || heldBytes >= MAX_HELD_BYTES) {
       flush(onward);
     }
   }
@@ -67,7 +74,9 @@ final class ErasureCheck {
     heldBytes = 0;
     List<String> ids = lines.stream().filter(Line::isWholeRow).map(Line::id).distinct().toList();
     var erased = new HashMap<String, Set<String>>();
-    replaced.forEach(collection -> findValues(collection, ids, erased));
+    if (!ids.isEmpty()) {
+      replaced().forEach(collection -> findValues(collection, ids, erased));
+    }
     for (Line line : lines) {
       if (line.isWholeRow() && erased.containsKey(line.id())) {
         throw refusal(line, erased);
@@ -84,7 +93,7 @@ final class ErasureCheck {
   private void findValues(
       CollectionStatus collection, List<String> ids, Map<String, Set<String>> found) {
     List<String> fields = fieldsAtRisk(collection);
-    if (ids.isEmpty() || fields.isEmpty()) {
+    if (fields.isEmpty()) {
       return;
     }
     for (Hit hit : fetch(collection, ids, fields)) {

@@ -1,5 +1,6 @@
 package dev.tidemark.cli.imports;
 
+import dev.tidemark.api.Limits;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** Saves a source's rows into a collection, and keeps count of what is saved. */
 public final class Import {
   private final TidemarkClient client;
+  private final int batchRows;
   private final Batches batches;
   private final UnknownIds unknownIds;
   private @Nullable ErasureCheck streamCheck;
 
   public Import(TidemarkClient client, String collection, int batchRows, int parallel) {
     this.client = client;
+    this.batchRows = batchRows;
     unknownIds = new UnknownIds(client, collection);
     batches =
         new Batches(
@@ -31,11 +34,18 @@ public final class Import {
    * only the first rows can be checked now, so the rest are as they come.
    */
   public void keepValuesOf(String existing, RowSource source, CollectionSpec spec) {
-    var check = new ErasureCheck(client, existing, source::leavesOut);
+    var check = new ErasureCheck(client, existing, source::leavesOut, Limits.MAX_IDS);
     if (check.isNeeded()) {
       source.peek(spec, line -> check.add(line, _ -> {}));
       check.flush(_ -> {});
-      streamCheck = source.isStream() ? check : null;
+    }
+    watchStream(existing, source);
+  }
+
+  /** Has a stream's rows checked as they come, even if it has every field that exists so far. */
+  public void watchStream(String collection, RowSource source) {
+    if (source.isStream()) {
+      streamCheck = new ErasureCheck(client, collection, source::leavesOut, batchRows);
     }
   }
 
