@@ -10,6 +10,6 @@
 
 **Why it stops at one row.** The first idea was to run the query again as if only the passing rows existed. That loosens until 10 pass, so choosing a value that the facet showed with 3 would bring 7 more. Counts hold under every filter only if all rows stand in one order of tiers that no filter changes, and a search takes the first tier with a passing row. The same argument rules out "the 50 nearest that pass" for a hybrid search.
 
-**What is left.** A seller with one exact row and 14 near ones goes from 15 hits to 1 when another adds ten exact rows. No rule for `filter` can mend that and keep the counts.
+**What is left.** A seller with one exact row and 14 near ones goes from 15 hits to 1 when another adds ten exact rows. No rule for `filter` can mend that and keep the counts. `QuerySearchTest.norDoTheyNarrowIt` is expected to fail.
 
 **Tests.** `anotherBrandsCloserRowsDoNotEmptyASearch` in `QuerySearchTest`, and its like in `HybridSearchTest`. `QueryAgainstModelTest` chooses every value of every facet that it is shown.

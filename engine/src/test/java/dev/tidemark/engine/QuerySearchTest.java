@@ -8,6 +8,7 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.SearchResponse.Matched;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
@@ -196,6 +197,18 @@ class QuerySearchTest extends ShelfTest {
         .returns(matched, SearchResponse::matched);
     assertThat(search(request.formatted(",{'field':'rev','eq':1}", "")).total()).isEqualTo(3);
     assertThat(ids(request.formatted("", ",'ids':['2-0']"))).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "FIND-13", fails = "north's matches", limit = "search.md#query")
+  void norDoTheyNarrowIt() {
+    seal(1, "'title':'grey rug','brand':'north'");
+    seal(14, "'title':'gray rug','brand':'north'");
+    String request = "{'query':'grey rug','filter':[{'field':'brand','eq':'north'}]}";
+    assertThat(search(request).total()).isEqualTo(15);
+
+    seal(10, "'title':'grey rug','brand':'south'");
+    assertThat(search(request).total()).as("north's matches").isEqualTo(15);
   }
 
   @Test

@@ -2,9 +2,11 @@ package dev.tidemark.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
@@ -26,6 +28,7 @@ class SlowListingsTest extends WorkerFixture {
 
   private final Set<String> files = ConcurrentHashMap.newKeySet();
   private final HttpServer server;
+  private volatile boolean refusesListings;
 
   SlowListingsTest() throws IOException {
     KEYS.forEach(key -> System.setProperty(key, "test"));
@@ -78,9 +81,22 @@ class SlowListingsTest extends WorkerFixture {
         .containsExactly(Tenancy.EVICTED);
   }
 
+  @Test
+  @KnownBug(id = "STORE-32", fails = "a look without listings")
+  void norDoesAGroupThatHasRestarted() {
+    refusesListings = true;
+
+    assertThatCode(() -> store.tenancy().exchangeNotes(FakeCoordinator.GROUP, List.of()))
+        .as("a look without listings")
+        .doesNotThrowAnyException();
+  }
+
   private void handle(HttpExchange exchange) throws IOException {
     exchange.getRequestBody().readAllBytes();
     if (exchange.getRequestURI().toString().contains("list-type")) {
+      if (refusesListings) {
+        answer(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+      }
       return;
     }
     String path = exchange.getRequestURI().getPath();

@@ -2,6 +2,7 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,6 +121,17 @@ class ImportErasureTest {
     assertThat(run.waitFor()).isEqualTo(1);
     assertThat(log).content().contains("--clear shelf");
     assertThat(cli.json("search", name, "--id=late").at("/hits/0/row").has("shelf")).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "CLI-35", fails = "the stock is kept")
+  void oneJsonRowWithTheFieldDoesNotLetAllOthersEraseIt() throws IOException {
+    String titles =
+        lines(50, "{\"id\":\"p%d\",\"title\":\"Ash\"}\n")
+            + "{\"id\":\"stocked\",\"title\":\"Elm\"}\n";
+    cli.run("import", shop, file(titles + "{\"id\":\"new\",\"stock\":1}\n"));
+
+    assertThat(row("stocked").has("stock")).as("the stock is kept").isTrue();
   }
 
   private JsonNode row(String id) {
