@@ -645,7 +645,7 @@ A model that wrote none of them read the changes since 69b66abe to the fault tes
 | --- | --- |
 | `LoggedSealsTest` became `TailOutageTest`. | As strict for entries. But small writes beside a draft are still seals in the log, and no test took those through lost disks, a backup and their bound. Both tests now run both ways. The gauge counts such a seal twice, since the draft's trail has it too. |
 | `simulate --calls` | 95% of its writes went to tails, so no seal was shared and few writes lay in a paused worker. `--calls` sends all to workers again, and `--calls --tails` is the new run. That catches a mutant whose append ignores its key and token. |
-| The simulator's `Convergence` | While any of a node's collections had a tail, it excused all of that node's lines and built parts, and a run could end so. It now waits for every flush, and then requires exactly the objects of current. It catches a mutant that never flushes a quiet tail. |
+| The simulator's `Convergence` | While any of a node's collections had a tail, it excused all of that node's lines and built parts, and a run could end so. It now waits for every flush, and then requires exactly the objects of current. The wait is the age at which a tail is flushed, plus a minute. It rose when that age went from one minute to ten, which hides nothing. At one minute it caught a mutant that never flushes a quiet tail. |
 | The simulator's `NodeMemory` | Lines counted against the budget only in a report. They now count after each of the keeper's turns. The figure for lines is still the keeper's own, so a line that it forgot to charge would not show. |
 | `FinalRepliesTest`'s refused write and its twin | The node now refuses a small bad write itself, so the paused worker got nothing. The test sends several that are just too large for a tail. |
 | `OldDiskCheckTest` | Its served version always equalled its base's, so the old rule would have passed too. A new case has a longer tail on a base that the log knows. |
