@@ -59,6 +59,13 @@ public record BuiltSegment(
     return with(named.rows().withLogged(rows), carried);
   }
 
+  /** In the order of its content's. */
+  public List<byte[]> objects() {
+    var objects = new ArrayList<>(List.of(rows));
+    indexes.forEach(index -> objects.add(index.bytes()));
+    return objects;
+  }
+
   /** The bytes of all its objects. */
   public long length() {
     return rows.length + indexes.stream().mapToLong(index -> index.bytes().length).sum();

@@ -68,7 +68,8 @@ final class ChangeVerifier {
         Content content = segment(current, swap.segment()).content();
         checkIndex(index, IndexLabel.of(field, index.settings(), content), merge.all(content));
       }
-      case Change.Fold _ -> throw Checks.bad("only the cluster itself folds seals");
+      case Change.Fold _, Change.Flush _ ->
+          throw Checks.bad("only the cluster itself folds seals and flushes tails");
     }
   }
 

@@ -196,15 +196,17 @@ final class PatchedRows {
     var rules = new BuildRules(opener.spec(), 0, Long.MAX_VALUE, Long.MAX_VALUE);
     BuiltSegment built =
         heap.inTurn(() -> new SegmentBuilder(opener.engine(), rules).build(waiting, true));
-    var objects = new ArrayList<>(List.of(built.rows()));
-    built.indexes().forEach(index -> objects.add(index.bytes()));
+
     long id = IDS.incrementAndGet();
     var name = new FileName(opener.spec().id(), 0, "patched" + (id - Long.MIN_VALUE));
     Piece piece =
         Piece.whole(new Segment(id, 0, Segment.Origin.COMPACT, built.at(name.toString(), 0)));
     var segment =
         new PatchedSegment(
-            opener.open(piece, objects), opener.spec(), Set.copyOf(waitingAnchors), heap.bytes());
+            opener.open(piece, built.objects()),
+            opener.spec(),
+            Set.copyOf(waitingAnchors),
+            heap.bytes());
     segments.add(segment);
     drafts.put(id, new Draft(segment.rows(), null));
     waiting.clear();

@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Edit;
+import dev.tidemark.api.Row;
 import dev.tidemark.model.BuildRules;
 import java.util.List;
 
@@ -47,6 +48,12 @@ public record RowMark(Kind kind, long revision, long epoch) {
     public int code() {
       return ALL.indexOf(this);
     }
+  }
+
+  /** Of a line that was written at a {@link BuildRules#age}. */
+  static RowMark of(Row line, long age) {
+    long revision = line.edit().revision();
+    return revision == Edit.NO_REVISION ? PLAIN : new RowMark(Kind.REVISED, revision, age);
   }
 
   /** Whether it stands for all writes of the id up to its seal. */

@@ -11,6 +11,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -237,10 +238,24 @@ final class RowMerge {
     source.prefetch(needed.stream().map(piece -> piece.content().rows()).toList());
     var opened = new ArrayList<PieceRows>();
     for (Piece piece : needed) {
-      opened.add(new PieceRows(piece, table(piece.content().rows())));
+      opened.add(
+          new PieceRows(
+              piece,
+              piece.isCut() ? tableOfCut(piece.content().rows()) : table(piece.content().rows())));
       contents.put(opened.getLast().table(), piece.content());
     }
     return opened;
+  }
+
+  private RowTable tableOfCut(StoredObject lines) throws IOException {
+    RowTable table = tables.get(lines);
+    if (table == null) {
+      List<SealedRow> rows =
+          TailRows.of(engine, rules.spec(), TailCut.entries(source.readIntact(lines)));
+      table = engine.readRows(rules.spec(), ByteBuffer.wrap(engine.writeRows(rules.spec(), rows)));
+      tables.put(lines, table);
+    }
+    return table;
   }
 
   private RowTable table(StoredObject object) throws IOException {

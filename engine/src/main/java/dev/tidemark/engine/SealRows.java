@@ -1,6 +1,5 @@
 package dev.tidemark.engine;
 
-import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
@@ -121,15 +120,13 @@ final class SealRows {
 
   private static SealedRow sealed(Line line, @Nullable PackedRows packed, BuildRules rules) {
     RowFields fields = line.row.delete() ? null : fieldsOf(line.row, rules);
-    long revision = line.row.edit().revision();
+
     return new SealedRow(
         line.shard,
         line.id,
         SealedRow.UNNUMBERED,
         packed == null || fields == null ? fields : packed.add(fields),
-        revision == Edit.NO_REVISION
-            ? RowMark.PLAIN
-            : new RowMark(RowMark.Kind.REVISED, revision, rules.age()),
+        RowMark.of(line.row, rules.age()),
         SealedRow.NOTHING);
   }
 

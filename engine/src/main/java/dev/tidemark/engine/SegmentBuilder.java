@@ -15,6 +15,7 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,9 +60,7 @@ public final class SegmentBuilder {
 
   /** The segments of a {@link Change.Seal}. The lines of one id take effect in their order. */
   public List<BuiltSegment> seal(List<Row> batch) {
-    if (!engine.takesEdits() && !batch.stream().allMatch(row -> row.edit().isNone())) {
-      throw Checks.bad("the engine " + engine.name() + " takes only whole rows and deletes");
-    }
+    batch.forEach(row -> requireTaken(engine, row));
     return Parts.ofWrite(
         batch.size(),
         () -> {
@@ -72,6 +71,17 @@ public final class SegmentBuilder {
           return sealInRuns(
               rows, RepeatedSteps.areAll(rows) ? row -> row.id().length : SegmentBuilder::rawBytes);
         });
+  }
+
+  static void requireTaken(Engine engine, Row row) {
+    if (!engine.takesEdits() && !row.edit().isNone()) {
+      throw Checks.bad("the engine " + engine.name() + " takes only whole rows and deletes");
+    }
+  }
+
+  /** The outputs of a {@link Change.Flush}. */
+  public List<BuiltSegment> flush(List<TailEntry> entries) {
+    return sealInRuns(TailRows.of(engine, spec, entries), SegmentBuilder::rawBytes);
   }
 
   /**

@@ -25,7 +25,8 @@ public record ChangeRequest(long collectionId, Change change) {
         checkWhole("change.outputs", compact.outputs());
       }
       case Change.Swap swap -> checkWhole(Checks.required("change.index", swap.index()));
-      case Change.Fold _ -> throw Checks.bad("change.type must be seal, compact or swap");
+      case Change.Fold _, Change.Flush _ ->
+          throw Checks.bad("change.type must be seal, compact or swap");
     }
   }
 

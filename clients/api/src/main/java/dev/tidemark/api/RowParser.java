@@ -67,6 +67,18 @@ public final class RowParser {
    */
   public List<Row> parseLines(byte[] body) {
     var rows = new ArrayList<Row>();
+    parseLines(body, (row, _, _) -> rows.add(row));
+    return List.copyOf(rows);
+  }
+
+  /** Takes a line's row, and where the line is in its body. */
+  public interface LineSink {
+    void accept(Row row, int start, int end);
+  }
+
+  /** The same, a line at a time. */
+  public void parseLines(byte[] body, LineSink sink) {
+    int rows = 0;
     int mark = BYTE_ORDER_MARK.length;
     int start =
         body.length >= mark && Arrays.equals(body, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
@@ -74,21 +86,31 @@ public final class RowParser {
       int end = endOfLine(body, start);
       if (!isBlank(body, start, end)) {
         try {
-          rows.add(parseLine(body, start, end - start));
+          sink.accept(parseLine(body, start, end - start), start, end);
+          rows++;
         } catch (TidemarkException e) {
           throw new TidemarkException(e.code(), "line " + line + ": " + e.getMessage(), e);
         }
       }
-      if (rows.size() > Limits.MAX_BATCH_ROWS) {
+      if (rows > Limits.MAX_BATCH_ROWS) {
         throw new TidemarkException(
             ErrorCode.TOO_LARGE, "a batch holds at most " + Limits.MAX_BATCH_ROWS + " rows");
       }
       start = end + 1;
     }
-    if (rows.isEmpty()) {
+    if (rows == 0) {
       throw Checks.bad("the body has no rows: send one JSON object a line");
     }
-    return List.copyOf(rows);
+  }
+
+  /** The rows again of lines that were checked when they were saved, each with its line end. */
+  public List<Row> storedLines(byte[] lines) {
+    var rows = new ArrayList<Row>(1);
+    for (int start = 0, end; start < lines.length; start = end + 1) {
+      end = endOfLine(lines, start);
+      rows.add(line(RowJson.SAVED_TOKENS, lines, start, end - start));
+    }
+    return rows;
   }
 
   /** It passes over eight bytes at a time while none of them is a line feed. */

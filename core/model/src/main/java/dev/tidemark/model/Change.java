@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One atomic entry of a collection's catalog. Its objects are durable before it is submitted. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -52,6 +53,20 @@ public sealed interface Change {
    */
   @JsonTypeName("fold")
   record Fold(List<Long> inputs, List<Content> outputs) implements Change {
+    @Override
+    public List<StoredObject> objects() {
+      return objectsOf(outputs);
+    }
+  }
+
+  /**
+   * Replaces a run of tail entries by segments with the same writes.
+   *
+   * @param cut the file name of the {@link TailCut} that has them, or null if the tail itself does
+   */
+  @JsonTypeName("flush")
+  record Flush(long first, long last, @Nullable String cut, List<Content> outputs)
+      implements Change {
     @Override
     public List<StoredObject> objects() {
       return objectsOf(outputs);

@@ -40,6 +40,12 @@ public record Piece(Segment segment, ShardSet shards) {
     return content().isSummary();
   }
 
+  /** Whether it is a {@link TailCut}. */
+  @JsonIgnore
+  public boolean isCut() {
+    return segment.origin() == Segment.Origin.LINES;
+  }
+
   public Content content() {
     return segment.content();
   }

@@ -26,7 +26,10 @@ public record Segment(long id, long change, Origin origin, Content content) {
     @JsonProperty("gather")
     GATHER,
     @JsonProperty("compact")
-    COMPACT
+    COMPACT,
+    /** No change yet: it is a {@link TailCut}, which a worker has still to build. */
+    @JsonProperty("lines")
+    LINES
   }
 
   public Segment with(Index index) {

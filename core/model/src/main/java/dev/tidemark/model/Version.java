@@ -3,14 +3,16 @@ package dev.tidemark.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A target: the exact segments and indexes of every shard, and their definition.
+ * A target: the exact segments and indexes of every shard, and their definition. It is the base of
+ * what is {@link Served}.
  *
- * @param through the newest seal it holds. It has the rows of all seals up to that one, and of none
- *     after.
+ * @param through the newest write it holds. With its {@code tail} it has the rows of all writes up
+ *     to that one, and of none after.
  * @param views each shard's view, named by the version that last changed that shard
  * @param pieces in order of segment id
  * @param definition what it is searched by. It is left out where a version only lists pieces.
@@ -20,10 +22,12 @@ public record Version(
     long through,
     List<Long> views,
     List<Piece> pieces,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition,
+    TailSpan tail) {
   public Version {
     views = Views.of(views);
     pieces = Pieces.of(pieces);
+    tail = Objects.requireNonNullElse(tail, TailSpan.NONE); // Formats 1 to 4 have none.
   }
 
   /** Its {@link #pieces}, with their sums, and as a base for another version's. */
@@ -35,8 +39,21 @@ public record Version(
     this(number, through, views, pieces, null);
   }
 
+  public Version(
+      long number,
+      long through,
+      List<Long> views,
+      List<Piece> pieces,
+      @Nullable Definition definition) {
+    this(number, through, views, pieces, definition, TailSpan.NONE);
+  }
+
+  public Version with(TailSpan span) {
+    return new Version(number, through, views, pieces, definition, span);
+  }
+
   public Version naming(@Nullable Definition other) {
-    return new Version(number, through, views, pieces, other);
+    return new Version(number, through, views, pieces, other, tail);
   }
 
   public static Version empty(long number, int shards) {

@@ -127,7 +127,8 @@ final class Inbox implements PeerServer.Events {
   }
 
   private static boolean isSeal(Call<?> call) {
-    return call instanceof Call.Submit submit && submit.change() instanceof Change.Seal;
+    return call instanceof Call.Append
+        || (call instanceof Call.Submit submit && submit.change() instanceof Change.Seal);
   }
 
   void wake() {

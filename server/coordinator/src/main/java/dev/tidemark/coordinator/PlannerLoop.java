@@ -97,7 +97,10 @@ final class PlannerLoop implements AutoCloseable {
     Urgency.claim();
     try {
       for (boolean more = false; !closed; ) {
-        long restMs = around.leadingTerm() > 0 || running != null ? Timing.TICK_MS : IDLE_MS;
+        long restMs =
+            running != null
+                ? running.restMs()
+                : around.leadingTerm() > 0 ? Timing.TICK_MS : IDLE_MS;
         more = turn(inbox.takeBurst(more ? 0 : restMs));
         courier.dispatch();
       }

@@ -169,6 +169,11 @@ final class PlannerTerm {
     return leader.advance(nowMs, behind);
   }
 
+  /** See {@link Planner#restMs}. */
+  long restMs() {
+    return leader.restMs();
+  }
+
   /** Sends the unanswered calls to the next planner, by way of their callers. */
   void end() {
     unanswered.forEach(PlannerTerm::refuseAsNotLeader);

@@ -229,8 +229,10 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   @Override
   public void open(PinnedSnapshot<View> slice) {
-    events.log(Kind.OPEN, slice);
-    traces.opening(slice.spec().name(), slice.id());
+    log(Kind.OPEN, slice);
+    if (!slice.isExtension()) {
+      traces.opening(slice.spec().name(), slice.id());
+    }
     var patchBytes = new AtomicLong();
     var _ =
         CompletableFuture.completedFuture(slice.spec())
@@ -241,6 +243,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
                         .open(
                             slice,
                             keeper.predecessor(slice),
+                            keeper.lender(slice),
                             loader::get,
                             (piece, objects) -> keepPatched(slice, piece, objects, patchBytes)))
             .whenComplete(
@@ -248,7 +251,14 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
                     post(() -> openEnded(slice, opened, failure, patchBytes.get())));
   }
 
-  /** Charges a patched segment before it is kept. Any thread may call it. */
+  /** An extension keeps its base open, and reads no other stored object. */
+  private void log(Kind kind, PinnedSnapshot<View> slice) {
+    if (!slice.isExtension()) {
+      events.log(kind, slice);
+    }
+  }
+
+  /** Charges a segment that an open has built, before it is kept. Any thread may call it. */
   private List<OpenObject> keepPatched(
       PinnedSnapshot<View> opening, Piece piece, List<byte[]> objects, AtomicLong inAll)
       throws IOException {
@@ -278,7 +288,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       nameEngine(slice);
     } else {
       LOG.error("Cannot open {} of {}", slice.id(), slice.spec().name(), failure);
-      events.log(Kind.CLOSE, slice);
+      log(Kind.CLOSE, slice);
       Throwable cause = Failures.unwrap(failure);
       boolean full = cause instanceof TidemarkException why && why.code() == ErrorCode.NO_ROOM;
       String detail = String.valueOf(cause.getMessage());
@@ -302,7 +312,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   @Override
   public void close(PinnedSnapshot<View> slice) {
-    events.log(Kind.CLOSE, slice);
+    log(Kind.CLOSE, slice);
     engines.of(slice.spec()).close(slice.opened());
   }
 

@@ -15,6 +15,7 @@ import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.load.ObjectServer;
 import dev.tidemark.node.relay.Forwarder;
+import dev.tidemark.node.relay.SmallWrites;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.EngineMerges;
 import dev.tidemark.node.search.SearchService;
@@ -98,7 +99,9 @@ public final class NodeProcess implements AutoCloseable {
     var searches =
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);
 
-    var writes = new WriteRelay(wire, directory, shell.traces);
+    var writes =
+        new WriteRelay(
+            wire, directory, shell.traces, new SmallWrites(shell.link, Engine.configured()));
     var crashes = new CrashNews(wire, directory, engines);
     var isolation = new Isolation(wire, shell.link, directory);
     var local =

@@ -70,7 +70,7 @@ record NodeService(
 
   @Override
   public CompletableFuture<Long> write(String collection, Lines rows, Arrival arrival) {
-    return send(collection, arrival, token -> writes.seal(collection, arrival.key(), rows, token));
+    return send(collection, arrival, token -> writes.write(collection, arrival.key(), rows, token));
   }
 
   @Override

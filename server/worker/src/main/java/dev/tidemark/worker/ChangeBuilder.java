@@ -131,6 +131,14 @@ final class ChangeBuilder implements AutoCloseable {
     return new Change.Fold(inputs.stream().map(Segment::id).toList(), outputs.finish());
   }
 
+  Change.Flush flush(Job.Flush job) throws IOException {
+    List<BuiltSegment> built = new SegmentBuilder(engine, job.rules()).flush(job.entries());
+    return job.changeOf(
+        job.staysInLog(built.stream().mapToLong(BuiltSegment::length).sum())
+            ? uploader.keepInLog(job.rules(), built)
+            : uploader.uploadSeal(refresh.apply(job.rules()), built));
+  }
+
   Change.Fold convert(Job.Convert job) throws IOException {
     var outputs =
         new Outputs(

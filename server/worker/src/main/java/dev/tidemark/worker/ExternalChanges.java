@@ -102,7 +102,7 @@ final class ExternalChanges {
       case Change.Seal seal -> new Change.Seal(withWantedRevisions(rules, seal.segments()));
       case Change.Compact it ->
           new Change.Compact(it.inputs(), withWantedRevisions(rules, it.outputs()), it.gather());
-      case Change.Swap _, Change.Fold _ -> change;
+      case Change.Swap _, Change.Fold _, Change.Flush _ -> change;
     };
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntries;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.util.List;
@@ -66,6 +67,12 @@ final class JobRunner {
               fold.rules(),
               fold.inputs().stream().map(Piece::whole).toList(),
               () -> builder.fold(fold));
+      case Job.Flush flush ->
+          build(
+              work,
+              flush.rules(),
+              TailEntries.of(flush.entries()).heapBytes(),
+              () -> builder.flush(flush));
       case Job.Rebuild rebuild ->
           build(
               work,
@@ -88,11 +95,16 @@ final class JobRunner {
   private void build(
       ToPeer.Work work, BuildRules rules, List<Piece> inputs, BuildMemory.Work<Change> make)
       throws IOException {
+    build(work, rules, inputs.stream().mapToLong(JobRunner::bytesOf).sum(), make);
+  }
+
+  private void build(ToPeer.Work work, BuildRules rules, long read, BuildMemory.Work<Change> make)
+      throws IOException {
     Job job = work.job();
     CollectionSpec spec = rules.spec();
     courier.prepare(spec.name());
     // A job holds one output at a time, however much it reads.
-    long read = inputs.stream().mapToLong(JobRunner::bytesOf).sum();
+
     long bytes = Math.min(read + patchedBytes(job), rules.maxSegmentBytes());
     boolean small = job.quick() && bytes <= SMALL_JOB_BYTES;
     Change change = (small ? smallJobMemory : longJobMemory).with(bytes, make);

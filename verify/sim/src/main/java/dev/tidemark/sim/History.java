@@ -230,7 +230,7 @@ final class History {
       case Change.Seal seal -> seal(state, seal);
       case Change.Compact _ -> sim.tally.compactions++;
       case Change.Swap _ -> sim.tally.swaps++;
-      case Change.Fold _ -> sim.tally.folds++;
+      case Change.Fold _, Change.Flush _ -> sim.tally.folds++;
     }
   }
 

@@ -112,7 +112,7 @@ final class SimSearch implements Caller<SimSearch.Found> {
             }
           };
       try {
-        read(node, node.keeper().acquire(collection, List.of(views)).getFirst(), views, found);
+        read(node, node.keeper().acquire(collection, List.of(views), 0).getFirst(), views, found);
       } catch (TidemarkException notHeld) {
         if (ask.lease() == null) {
           refuse.accept(notHeld);

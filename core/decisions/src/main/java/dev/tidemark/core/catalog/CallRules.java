@@ -10,6 +10,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -357,6 +358,18 @@ public final class CallRules {
         writes,
         Sources.of(call.writes()),
         (call.external() && call.change() instanceof Change.Compact) ? true : null);
+  }
+
+  /** The same for a small write. */
+  public static CatalogRecord.Appended appended(
+      CollectionSpec spec, Call.Append call, long patchCharge) {
+    Call.Write write = call.write();
+    return new CatalogRecord.Appended(
+        spec.name(),
+        call.lines(),
+        patchCharge,
+        new CatalogRecord.Write(key(spec.id(), write), stamp(write)),
+        write.source() == null ? Map.of() : Sources.of(List.of(write)));
   }
 
   private static long key(long collectionId, Call.Write write) {

@@ -49,6 +49,8 @@ public final class Catalog {
   private Provenance provenance;
   private int level;
   private long loggedBytes;
+  private long tailBytes;
+  private int tails;
 
   public Catalog() {
     this(CatalogImage.EMPTY);
@@ -117,7 +119,7 @@ public final class Catalog {
     var redefined = new ArrayList<String>(0);
     for (String name : call.collections()) {
       CollectionState state = collections.get(name);
-      versions.add(state == null ? 0 : state.current().number());
+      versions.add(state == null ? 0 : state.served().version());
       ids.add(state == null ? 0 : state.spec().id());
       if (state != null && state.awaitsDefinition()) {
         redefined.add(name);
@@ -185,6 +187,11 @@ public final class Catalog {
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
       case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r));
       case CatalogRecord.Positioned r -> edit(r, CollectionEdit::position);
+      case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
+      case CatalogRecord.TailPromoted r ->
+          edit(r, edit -> edit.promoteTail(r.length(), r.leaders()));
+      case CatalogRecord.TailMeasured r ->
+          edit(r, edit -> edit.measureTail(r.through(), r.ratio()));
       case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));
       case CatalogRecord.RewriteOrdered r -> edit(r, CollectionEdit::orderRewrite);
       case CatalogRecord.NextChosen r -> edit(r, edit -> edit.chooseNext(r.changes()));
@@ -261,6 +268,7 @@ public final class Catalog {
 
   private void add(CollectionState state) {
     String name = state.spec().name();
+    countTail(state, 1);
     collections.put(name, state);
     if (state.draft() != null) {
       drafts.computeIfAbsent(DraftName.owner(name), _ -> new ArrayList<>()).add(name);
@@ -287,12 +295,14 @@ public final class Catalog {
             counters,
             List.of(),
             draft,
-            Map.of()));
+            Map.of(),
+            Tail.EMPTY));
   }
 
   private void drop(String name, int format) {
     CollectionState dropped = Objects.requireNonNull(collections.remove(name), name);
     loggedBytes -= dropped.loggedBytes();
+    countTail(dropped, -1);
     if (format >= 4) {
       revisions.drop(name, dropped.spec().id(), uploadEpoch);
     }
@@ -314,6 +324,13 @@ public final class Catalog {
     }
   }
 
+  private void append(CollectionEdit edit, CatalogRecord.Appended record) {
+    long change = edit.append(record, age());
+    edit.reach(record.sources());
+    receipts.charge(record.collection(), 1);
+    receipts.put(record.write().key(), new Receipts.Receipt(record.write().digest(), change));
+  }
+
   private void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
     CollectionState before = collection(record.collection()).orElseThrow();
     var edit = new CollectionEdit(before);
@@ -324,6 +341,8 @@ public final class Catalog {
       after = edit.result();
     }
     collections.put(record.collection(), after);
+    countTail(before, -1);
+    countTail(after, 1);
     if (record instanceof CatalogRecord.Saved saved && saved.change() instanceof Change.Seal seal) {
       loggedBytes += seal.segments().stream().mapToLong(Content::loggedBytes).sum();
     } else if (mayUnlog(record, before)) {
@@ -334,7 +353,7 @@ public final class Catalog {
   /** Spares the records of a seal's way a pass over the collection's pieces. */
   private static boolean mayUnlog(CatalogRecord record, CollectionState before) {
     return switch (record) {
-      case CatalogRecord.NextChosen _, CatalogRecord.Retired _ -> false;
+      case CatalogRecord.NextChosen _, CatalogRecord.Retired _, CatalogRecord.OfTail _ -> false;
       case CatalogRecord.Promoted _ ->
           before.opening() != null
               || before.waiting().stream()
@@ -346,6 +365,21 @@ public final class Catalog {
   /** The sum of every collection's {@link CollectionState#loggedBytes}. */
   public long loggedBytes() {
     return loggedBytes;
+  }
+
+  /** The heap that all collections' tails take. */
+  public long tailBytes() {
+    return tailBytes;
+  }
+
+  /** How many collections have entries in their tails. */
+  public int tails() {
+    return tails;
+  }
+
+  private void countTail(CollectionState state, int sign) {
+    tailBytes += sign * state.tail().all().heapBytes();
+    tails += state.tail().entries().isEmpty() ? 0 : sign;
   }
 
   /** The present moment. */

@@ -6,6 +6,8 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.TailEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -137,6 +139,30 @@ public sealed interface CatalogRecord {
       writes = Objects.requireNonNullElse(writes, List.of()); // Format 1 has none.
     }
   }
+
+  /** A record about a collection's {@link Tail} alone. */
+  sealed interface OfTail extends OfCollection {}
+
+  /** Saves a small write under the next number, as a {@link TailEntry}. */
+  record Appended(
+      String collection,
+      List<ShardLines> lines,
+      long patchCharge,
+      Write write,
+      Map<String, Long> sources)
+      implements OfTail {}
+
+  /** Puts a longer tail in service, under the next version number. See {@link Promoted}. */
+  record TailPromoted(
+      String collection,
+      long length,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Copy> leaders)
+      implements OfTail {}
+
+  /**
+   * Says what a node took for a tail, so that a planner that has heard from none counts the same.
+   */
+  record TailMeasured(String collection, long through, double ratio) implements OfTail {}
 
   /** One of the writes that a change saves. */
   record Write(long key, long digest) {}

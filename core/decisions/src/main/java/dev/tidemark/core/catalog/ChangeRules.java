@@ -44,7 +44,7 @@ public final class ChangeRules {
       return; // It shortens a draft's trail, which no node loads.
     }
     boolean amends = OpaqueCompaction.sealAmendedBy(state, change).isPresent();
-    if (opening != null && !(change instanceof Change.Seal) && !amends) {
+    if (opening != null && !(change instanceof Change.Seal || change instanceof Change.Flush) && !amends) {
       throw conflict("all of its rows are being replaced, by a publish or a rollback");
     }
     List<StoredObject> objects = change.objects();
@@ -66,6 +66,7 @@ public final class ChangeRules {
       case Change.Compact compact -> checkCompact(state, compact);
       case Change.Swap swap -> checkSwap(state, swap);
       case Change.Fold fold -> checkFold(state, fold);
+      case Change.Flush flush -> checkFlush(state, flush);
     }
   }
 
@@ -295,6 +296,19 @@ public final class ChangeRules {
     }
   }
 
+  private static void checkFlush(CollectionState state, Change.Flush flush) {
+    if (!FlushRules.applies(state, flush)) {
+      throw conflict("these writes have been flushed or served since the job began");
+    }
+    if (flush.outputs().isEmpty()) {
+      throw bad("a flush keeps its deletes, so it has at least one output");
+    }
+    CollectionSpec spec = state.newestSpec();
+    if (flush.cut() == null) {
+      checkContents(spec, flush.outputs(), spec.allShards(), _ -> false);
+    }
+  }
+
   private static void checkFold(CollectionState state, Change.Fold fold) {
     var inputs = Set.copyOf(fold.inputs());
     Predicate<Waiting.Seal> isInput =
@@ -309,6 +323,14 @@ public final class ChangeRules {
             .sum();
     if (run == 0 || run != inputs.size()) {
       throw conflict("the inputs are not a run of seals that still wait");
+    }
+    List<Waiting.Seal> folded = state.sealsBehindNext().stream().filter(isInput).toList();
+    if (!state
+        .tail()
+        .all()
+        .between(folded.getFirst().number(), folded.getLast().number())
+        .isEmpty()) {
+      throw conflict("small writes came between these seals");
     }
     boolean converts =
         state.sealsBehindNext().stream().filter(isInput).allMatch(Waiting.Seal::needsConverting);

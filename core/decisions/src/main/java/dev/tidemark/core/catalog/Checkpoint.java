@@ -1,5 +1,8 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.Piece;
+import java.util.List;
+
 /**
  * Rows that stay in the store, so that they can be served again.
  *
@@ -10,6 +13,11 @@ public record Checkpoint(String name, SavedRows rows, long expiresAt) {
 
   public boolean expires() {
     return expiresAt != NEVER;
+  }
+
+  Checkpoint with(List<Piece> pieces) {
+    return new Checkpoint(
+        name, new SavedRows(rows.spec(), rows.through(), pieces, rows.sources()), expiresAt);
   }
 
   Checkpoint laterBy(long epochs) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class CollectionEdit {
   private List<Checkpoint> checkpoints;
   private @Nullable Draft draft;
   private Map<String, Long> sources;
+  private Tail tail;
 
   CollectionEdit(CollectionState state) {
     before = state;
@@ -53,6 +55,7 @@ final class CollectionEdit {
     checkpoints = state.checkpoints();
     draft = state.draft();
     sources = state.sources();
+    tail = state.tail();
   }
 
   CollectionState result() {
@@ -67,7 +70,8 @@ final class CollectionEdit {
         new Counters(lastVersion, lastChange, lastSegment, lastSeal, rewrite),
         checkpoints,
         draft,
-        sources);
+        sources,
+        tail);
   }
 
   /** Searches keep their definition until a version names this one, unless it is {@code atOnce}. */
@@ -108,7 +112,7 @@ final class CollectionEdit {
         var origin = compact.gather() ? Segment.Origin.GATHER : Segment.Origin.COMPACT;
         waiting.add(
             new Waiting.Compaction(
-                number, compact.inputs(), admit(compact.outputs(), origin), external));
+                number, compact.inputs(), admit(compact.outputs(), origin), external, 0));
       }
       case Change.Swap swap when current.piece(swap.segment()).isEmpty() -> mend(swap);
       case Change.Swap swap -> {
@@ -116,8 +120,77 @@ final class CollectionEdit {
         waiting.add(new Waiting.Swap(number, swap.segment(), shards, swap.index()));
       }
       case Change.Fold fold -> fold(fold);
+      case Change.Flush flush -> flush(flush);
     }
     return number;
+  }
+
+  /** Returns the write's number. */
+  long append(CatalogRecord.Appended write, long age) {
+    tail = tail.append(++lastChange, lastSeal, age, write);
+    sealed();
+    return lastChange;
+  }
+
+  void promoteTail(long length, @Nullable List<Copy> leaders) {
+    if (waiting.stream()
+        .anyMatch(change -> change instanceof Waiting.Seal && change.number() <= length)) {
+      throw new IllegalArgumentException("entry " + length + " passes over an older seal");
+    }
+    lead(leaders);
+    tail = tail.promoted(length, ++lastVersion);
+  }
+
+  void measureTail(long through, double ratio) {
+    tail = tail.measured(through, ratio);
+  }
+
+  /** See {@link FlushRules}. */
+  private void flush(Change.Flush flush) {
+    if (flush.cut() != null) {
+      replaceCut(flush);
+    } else if (flush.last() <= tail.length()) {
+      waiting.add(
+          new Waiting.Compaction(
+              lastChange,
+              List.of(),
+              admit(flush.outputs(), Segment.Origin.GATHER),
+              null,
+              flush.last()));
+    } else {
+      tail = tail.without(flush.first(), flush.last());
+      waiting.add(new Waiting.Seal(flush.last(), admit(flush.outputs(), Segment.Origin.FOLD)));
+      waiting.sort(Comparator.comparingLong(Waiting::number));
+    }
+  }
+
+  private void replaceCut(Change.Flush flush) {
+    List<Piece> built =
+        flush.outputs().stream()
+            .map(
+                content ->
+                    Piece.whole(
+                        new Segment(++lastSegment, flush.last(), Segment.Origin.GATHER, content)))
+            .toList();
+    UnaryOperator<List<Piece>> replace =
+        pieces ->
+            pieces.isEmpty() || !FlushRules.replaces(flush, pieces.getLast())
+                ? pieces
+                : Stream.concat(pieces.stream().limit(pieces.size() - 1L), built.stream()).toList();
+    checkpoints =
+        checkpoints.stream().map(each -> each.with(replace.apply(each.rows().pieces()))).toList();
+    Waiting.Seal opening = before.opening();
+    if (opening != null && opening.hasCut()) {
+      Transfer edition = Objects.requireNonNull(opening.transfer());
+      waiting.set(
+          0,
+          Waiting.Seal.of(
+              opening.number(),
+              replace.apply(opening.pieces()),
+              edition.kind(),
+              edition.spec(),
+              edition.placedShards()));
+    }
   }
 
   /** Gives a waiting seal another index in place of one that is lost. */
@@ -150,6 +223,7 @@ final class CollectionEdit {
     lastChange = Math.max(lastChange, above);
     next = null;
     waiting.clear();
+    tail = tail.withoutUnserved();
     rewrite = 0;
     sources = rows.sources();
     transfer(Transfer.Kind.EDITION, rows.spec(), rows.pieces());
@@ -362,7 +436,8 @@ final class CollectionEdit {
                 current,
                 ++lastVersion,
                 waiting.stream().filter(change -> chosen.contains(change.number())).toList())
-            .under(CollectionState.newest(spec, waiting).definition());
+            .under(CollectionState.newest(spec, waiting).definition())
+            .over(tail);
   }
 
   CollectionEdit skipVersion() {
@@ -382,15 +457,20 @@ final class CollectionEdit {
     next = null;
   }
 
-  void promote(@Nullable List<Copy> leaders) {
+  private void lead(@Nullable List<Copy> leaders) {
     if (leaders != null) {
       placement =
           new Placement(placement.serving(), placement.moving(), placement.leaving(), leaders);
     }
+  }
+
+  void promote(@Nullable List<Copy> leaders) {
+    lead(leaders);
     Step step = Objects.requireNonNull(next, "there is no next to promote");
     superseded.add(current.naming(null)); // No node is given it again.
     current = step.version();
     next = null;
+    trimTail();
     var entered = Set.copyOf(step.changes());
     if (!waiting.isEmpty()
         && waiting.getFirst() instanceof Waiting.Seal(long number, var _, Transfer edition, var _)
@@ -403,6 +483,17 @@ final class CollectionEdit {
     // A swap is moot once its segment has been compacted away.
     waiting.removeIf(
         change -> change instanceof Waiting.Swap swap && current.piece(swap.segment()).isEmpty());
+  }
+
+  private void trimTail() {
+    long flushed = current.tail().flushed();
+    if (tail.all().lastThrough(Math.min(flushed, rewrite)) > 0) {
+      rewrite = lastChange; // The order was also for these entries, whose segments are newer.
+    }
+    tail = tail.trimmed(flushed);
+    if (tail.version() > current.number()) {
+      tail = tail.promoted(tail.length(), ++lastVersion); // Lengths went on while this base loaded.
+    }
   }
 
   void retire(List<Long> numbers) {

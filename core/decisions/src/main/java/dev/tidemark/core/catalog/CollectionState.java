@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +42,12 @@ public record CollectionState(
     Counters counters,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Checkpoint> checkpoints,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Draft draft,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sources) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sources,
+    Tail tail) {
 
   public CollectionState {
     sources = Objects.requireNonNullElse(sources, Map.of());
+    tail = Objects.requireNonNullElse(tail, Tail.EMPTY); // Formats 1 to 4 have none.
     checkpoints = Objects.requireNonNullElse(checkpoints, List.of()); // Format 1 has none.
     // A first version names no definition yet, nor does any of formats 1 and 2.
     if (current.definition() == null) {
@@ -50,6 +56,35 @@ public record CollectionState(
         next = new Step(next.version().naming(newest(spec, waiting).definition()), next.changes());
       }
     }
+  }
+
+  /** Current with the part of the tail that is in service. */
+  public Served served() {
+    return new Served(
+        current.number(),
+        Math.max(current.number(), tail.version()),
+        Math.max(current.through(), tail.length()),
+        tail.length());
+  }
+
+  /** The entries that came before one of current's seals, and so count among its segments. */
+  public List<TailEntry> overtaken() {
+    return tail.all().between(0, current.tail().through());
+  }
+
+  /** Some entries of its tail as a piece, whose id none of its segments has. */
+  public Piece cutOf(List<TailEntry> entries) {
+    return TailCut.of(spec.id(), counters.segment() + 1, entries);
+  }
+
+  /** The cuts that must be built before a node can load the rows that they are among. */
+  public Stream<Piece> cuts() {
+    return Stream.concat(
+            Stream.ofNullable(opening()).map(Waiting.Seal::pieces),
+            checkpoints.stream().map(each -> each.rows().pieces()))
+        .filter(pieces -> !pieces.isEmpty())
+        .map(List::getLast)
+        .filter(Piece::isCut);
   }
 
   /** The publish or rollback that is saved and not yet current. Nothing waits before it. */
@@ -103,7 +138,7 @@ public record CollectionState(
 
   /** An edition enters a version alone, and a seal that is not converted yet enters none. */
   public boolean mayLoad(Waiting.Seal seal) {
-    return !seal.needsConverting() && (seal.opensEdition() || opening() == null);
+    return !seal.needsConverting() && !seal.hasCut() && (seal.opensEdition() || opening() == null);
   }
 
   /**

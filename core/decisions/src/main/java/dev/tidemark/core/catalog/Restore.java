@@ -33,8 +33,8 @@ public final class Restore {
   }
 
   /**
-   * A collection's rows alone: current, the waiting changes that cannot be made again, and
-   * checkpoints. All else can be planned again, but for where its copies were split.
+   * A collection's rows alone: current, its tail, the waiting changes that cannot be made again,
+   * and checkpoints. All else can be planned again, but for where its copies were split.
    */
   public static CollectionState essence(CollectionState state) {
 
@@ -51,7 +51,8 @@ public final class Restore {
         state.counters(),
         state.checkpoints(),
         state.draft(),
-        state.sources());
+        state.sources(),
+        state.tail());
   }
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
@@ -148,14 +149,15 @@ public final class Restore {
                             .map(heir -> new Copy(heir, copy.shards())))
                 .toList()),
         base,
-        new Version(base, old.through(), views, old.pieces()),
+        new Version(base, old.through(), views, old.pieces(), null, old.tail()),
         null,
         List.of(),
         state.waiting(),
         new Counters(base, base, base, state.counters().seal(), state.counters().rewrite()),
         state.checkpoints().stream().map(each -> each.laterBy(skippedEpochs)).toList(),
         state.draft(),
-        state.sources());
+        state.sources(),
+        state.tail());
   }
 
   static long highest(CatalogImage image) {

@@ -5,17 +5,21 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * All that a collection has acknowledged at one moment, served yet or not: what a draft starts
  * from, a checkpoint keeps, and a publish or rollback brings.
  *
- * @param through the newest seal among them
+ * @param through the newest write among them
+ * @param pieces the last is a {@link TailCut}, if there was a tail and no worker has built that yet
  */
 public record SavedRows(
     CollectionSpec spec, long through, List<Piece> pieces, Map<String, Long> sources) {
@@ -31,7 +35,17 @@ public record SavedRows(
             ? state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList()
             : unserved(state);
     Version all = Step.from(state.current(), 0, kept).version();
-    return new SavedRows(state.newestSpec(), all.through(), all.pieces(), state.sources());
+    List<TailEntry> tail = state.tail().all().after(all.tail().flushed());
+    if (tail.isEmpty()) {
+      return new SavedRows(state.newestSpec(), all.through(), all.pieces(), state.sources());
+    }
+    List<Piece> pieces =
+        Stream.concat(all.pieces().stream(), Stream.of(state.cutOf(tail))).toList();
+    return new SavedRows(
+        state.newestSpec(),
+        Math.max(all.through(), tail.getLast().change()),
+        pieces,
+        state.sources());
   }
 
   /** Those of a collection or any draft, as a version of number 0, up to what needs converting. */
@@ -65,6 +79,10 @@ public record SavedRows(
         .toList();
   }
 
+  public boolean hasCut() {
+    return !pieces.isEmpty() && pieces.getLast().isCut();
+  }
+
   /** The objects of its segments that are wholly in the log. */
   public List<StoredObject> logged() {
     return pieces.stream()
@@ -76,7 +94,8 @@ public record SavedRows(
 
   /** An index that was swapped in is in the store, and stays with the rows it was built for. */
   private static boolean isLogged(Piece piece) {
-    return piece.content().rows().inLog()
+    return !piece.isCut()
+        && piece.content().rows().inLog()
         && piece.content().indexes().stream().allMatch(index -> index.object().inLog());
   }
 

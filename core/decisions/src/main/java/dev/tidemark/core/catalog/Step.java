@@ -5,6 +5,7 @@ import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Pieces;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.Views;
 import java.util.Collections;
@@ -22,14 +23,22 @@ public record Step(Version version, List<Long> changes) {
     long through = base.through();
     ShardSet changed = ShardSet.EMPTY;
     List<Long> views = base.views();
+    long flushed = base.tail().flushed();
     for (Waiting change : changes) {
       switch (change) {
         case Waiting.Seal(long seal, var _, Transfer edition, var _) when edition != null -> {
           through = seal;
+          flushed = seal;
           pieces = Pieces.NONE;
           views = Collections.nCopies(edition.spec().shards(), number);
         }
         case Waiting.Seal seal -> through = seal.number();
+        case Waiting.Compaction flush when flush.flushesTail() -> {
+          flushed = flush.flushes();
+          through = Math.max(through, flushed);
+          // Versions that share a view must read the same entries on top of it.
+          changed = ShardSet.all(views.size());
+        }
         case Waiting.Compaction compaction -> {
           for (Change.Input input : compaction.inputs()) {
             pieces =
@@ -57,7 +66,12 @@ public record Step(Version version, List<Long> changes) {
 
     return new Step(
         new Version(
-            number, through, Views.of(views).with(changed, number), pieces, base.definition()),
+            number,
+            through,
+            Views.of(views).with(changed, number),
+            pieces,
+            base.definition(),
+            TailSpan.at(flushed)),
         changes.stream().map(Waiting::number).toList());
   }
 
@@ -68,8 +82,21 @@ public record Step(Version version, List<Long> changes) {
     }
     List<Long> views = Collections.nCopies(version.views().size(), version.number());
     return new Step(
-        new Version(version.number(), version.through(), views, version.pieces(), definition),
+        new Version(
+            version.number(),
+            version.through(),
+            views,
+            version.pieces(),
+            definition,
+            version.tail()),
         changes);
+  }
+
+  /** The same step with the entries of a tail that its seals have overtaken. */
+  Step over(Tail tail) {
+    long flushed = version.tail().flushed();
+    long through = Math.max(flushed, tail.all().lastThrough(version.through()));
+    return new Step(version.with(new TailSpan(flushed, through)), changes);
   }
 
   private static Pieces edit(Pieces pieces, long segment, UnaryOperator<Piece> change) {

@@ -9,6 +9,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,11 @@ public sealed interface Waiting {
       return transfer != null && transfer.kind() == Transfer.Kind.EDITION;
     }
 
+    /** Whether its last segment is a {@link TailCut}, as no other can be. */
+    public boolean hasCut() {
+      return !segments.isEmpty() && segments.getLast().origin() == Segment.Origin.LINES;
+    }
+
     /** Whether a worker must rewrite it before any node can load it. */
     public boolean needsConverting() {
       return transfer != null && !opensEdition();
@@ -96,12 +102,18 @@ public sealed interface Waiting {
     }
   }
 
-  /** {@code external} is true if a user's pipeline has made it, and otherwise absent. */
+  /**
+   * Segments in place of others, or of the start of the tail.
+   *
+   * @param external true if a user's pipeline has made it, and otherwise absent
+   * @param flushes the last tail entry that it replaces, or 0
+   */
   record Compaction(
       long number,
       List<Change.Input> inputs,
       List<Segment> outputs,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean external)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean external,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long flushes)
       implements Waiting {}
 
   /** {@code shards} are those that read the segment when the swap was saved. */
@@ -118,6 +130,10 @@ public sealed interface Waiting {
       case Compaction compaction -> !spec.opaque() && compaction.external() == null;
       case Swap _ -> !spec.opaque();
     };
+  }
+
+  default boolean flushesTail() {
+    return this instanceof Compaction compaction && compaction.flushes() > 0;
   }
 
   /** The segments that it adds. */

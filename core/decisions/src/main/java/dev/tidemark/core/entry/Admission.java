@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.VersionDiff;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class Admission {
 
   final Route route;
   final Version version;
+  final Served served;
   final Digests digests;
   final References references;
 
@@ -31,6 +33,7 @@ final class Admission {
       CollectionSpec spec,
       Route route,
       Version version,
+      Served served,
       @Nullable Admission before,
       Runnable unpinned) {
     if (route.version() != version.number()) {
@@ -39,6 +42,7 @@ final class Admission {
     this.spec = spec.at(version);
     this.route = route;
     this.version = version;
+    this.served = served;
     this.digests =
         before == null || !before.spec.continues(spec)
             ? new Digests(spec.shards(), version.pieces())
@@ -47,18 +51,29 @@ final class Admission {
     this.lease = null;
   }
 
-  private Admission(Admission pinned, Lease.Id lease) {
-    this.spec = pinned.spec;
-    this.route = pinned.route;
-    this.version = pinned.version.withoutPieces();
-    this.digests = pinned.digests;
-    this.references = new References(() -> {});
+  private Admission(
+      Admission like,
+      Version version,
+      Served served,
+      References references,
+      Lease.@Nullable Id lease) {
+    this.spec = like.spec;
+    this.route = like.route;
+    this.version = version;
+    this.served = served;
+    this.digests = like.digests;
+    this.references = references;
     this.lease = lease;
+  }
+
+  /** The same route with another length of the tail. The two are one to the barrier. */
+  Admission at(Served other) {
+    return new Admission(this, version, other, references, lease);
   }
 
   /** The same route for the pages of pinned cursors. It pins nothing. */
   Admission under(Lease.Id id) {
-    return new Admission(this, id);
+    return new Admission(this, version.withoutPieces(), served, new References(() -> {}), id);
   }
 
   ReplicaReport.Pin pin() {

@@ -188,7 +188,7 @@ final class FanOut<P> {
           Peers.Peer peer = entry.peers().get(node);
           peer.asked(nowMs);
           peer.outstanding.incrementAndGet();
-          asks.add(new ShardRequest<>(search, peer, views, at.lease, nowMs));
+          asks.add(new ShardRequest<>(search, peer, views, at.served.length(), at.lease, nowMs));
         });
     return rest;
   }

@@ -49,8 +49,14 @@ final class PinnedCursors {
   private final QueryRouter.Io io;
   private final Map<Long, Cursor> open = new LinkedHashMap<>();
 
-  /** By the route's id. */
-  private final Map<Long, PinnedRoute> routes = new LinkedHashMap<>();
+  /** One route serves many versions, if they differ only in their tails. */
+  private record Key(long route, long version) {
+    static Key of(Admission at) {
+      return new Key(at.route.id(), at.served.version());
+    }
+  }
+
+  private final Map<Key, PinnedRoute> routes = new LinkedHashMap<>();
 
   private final Shares room = new Shares(MAX_OPEN);
   private long lastId;
@@ -78,7 +84,7 @@ final class PinnedCursors {
   }
 
   private boolean hasRoomForRoute(Admission admission) {
-    if (routes.containsKey(admission.route.id())) {
+    if (routes.containsKey(Key.of(admission))) {
       return true;
     }
     String collection = admission.spec.name();
@@ -87,10 +93,10 @@ final class PinnedCursors {
   }
 
   private PinnedRoute join(Admission admission, long nowMs) {
-    PinnedRoute route = routes.get(admission.route.id());
+    PinnedRoute route = routes.get(Key.of(admission));
     if (route == null) {
       route = new PinnedRoute(admission, new Lease.Id(self, ++lastId), io, nowMs);
-      routes.put(admission.route.id(), route);
+      routes.put(Key.of(admission), route);
       route.sendLeases(nowMs);
     }
     route.cursors++;
@@ -99,7 +105,7 @@ final class PinnedCursors {
 
   private void leave(PinnedRoute route) {
     if (--route.cursors == 0) {
-      routes.remove(route.at.route.id());
+      routes.remove(Key.of(route.at));
       route.close();
     }
   }
@@ -108,7 +114,7 @@ final class PinnedCursors {
   synchronized Admission resume(String collection, Read.NextPage page, long nowMs) {
     Cursor cursor = open.get(page.cursor());
     if (cursor == null
-        || cursor.route.at.version.number() != page.version()
+        || cursor.route.at.served.version() != page.version()
         || !cursor.collection().equals(collection)) {
       throw expired();
     }
@@ -131,13 +137,13 @@ final class PinnedCursors {
 
   /** Moves cursors to a later route of the same version, so that they follow its copies. */
   synchronized void move(Admission from, Admission to, long nowMs) {
-    PinnedRoute old = routes.get(from.route.id());
-    if (old == null) {
+    if (routes.keySet().stream().noneMatch(key -> key.route() == from.route.id())) {
       return;
     }
     for (Cursor cursor : open.values()) {
-      if (cursor.route == old) {
-        cursor.route = join(to, nowMs);
+      PinnedRoute old = cursor.route;
+      if (old.at.route.id() == from.route.id()) {
+        cursor.route = join(to.at(old.at.served), nowMs);
         leave(old);
       }
     }

@@ -60,7 +60,9 @@ final class PinnedRoute {
   synchronized void sendLeases(long nowMs) {
     sentAtMs = nowMs;
     viewsByNode.forEach(
-        (node, views) -> io.lease(node, new Lease(id, at.spec.name(), views), () -> taken(node)));
+        (node, views) ->
+            io.lease(
+                node, new Lease(id, at.spec.name(), views, at.served.length()), () -> taken(node)));
   }
 
   private synchronized void taken(String node) {
@@ -80,7 +82,7 @@ final class PinnedRoute {
 
   synchronized void close() {
     leaveBarrier();
-    var ended = new Lease(id, at.spec.name(), List.of());
+    var ended = new Lease(id, at.spec.name(), List.of(), 0);
     viewsByNode.keySet().forEach(node -> io.lease(node, ended, () -> {}));
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.core.entry;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -38,11 +39,31 @@ public final class RoutePins {
   }
 
   /** Admits searches at {@code route} from now on. */
-  public void offer(CollectionSpec spec, Route route, Version version, long nowMs) {
+  public void offer(CollectionSpec spec, Route route, Version version, Served served, long nowMs) {
     Admission old = admitting;
     if (old == null || old.route.id() != route.id()) {
-      replace(new Admission(spec, route, version, old, unpinned), nowMs);
+      replace(new Admission(spec, route, version, served, old, unpinned), nowMs);
     }
+  }
+
+  /**
+   * Admits searches at a longer tail from now on, if that is on the base that it admits them at.
+   */
+  public void lengthen(Served served) {
+    Admission old = admitting;
+    if (old != null
+        && old.served.base() == served.base()
+        && old.served.version() < served.version()) {
+      admitAt(old.at(served)).forEach(Search::routeChanged);
+    }
+  }
+
+  /** Returns the searches that waited. */
+  private synchronized List<Search<?>> admitAt(@Nullable Admission fresh) {
+    admitting = fresh;
+    List<Search<?>> woken = List.copyOf(waiting);
+    waiting.clear();
+    return woken;
   }
 
   /** Admits no more searches. Those running keep their pins. */
@@ -66,12 +87,7 @@ public final class RoutePins {
 
   private void replace(@Nullable Admission fresh, long nowMs) {
     Admission old = admitting;
-    List<Search<?>> woken;
-    synchronized (this) {
-      admitting = fresh;
-      woken = List.copyOf(waiting);
-      waiting.clear();
-    }
+    List<Search<?>> woken = admitAt(fresh);
     if (old != null) {
       if (fresh != null && fresh.version.number() == old.version.number()) {
         cursors.move(old, fresh, nowMs);

@@ -173,7 +173,7 @@ final class Search<P> {
           }
           definitionIsKnown = !redefined;
           minVersion = Math.max(minVersion, redefined && unsuited != null ? current + 1 : current);
-          if (admission != null && admission.version.number() >= current) {
+          if (admission != null && admission.served.version() >= current) {
             proceed();
           } else {
             admit();
@@ -233,9 +233,9 @@ final class Search<P> {
                 + minChange
                 + " is lost: it is from before a restore, a forced restart or a lone coordinator's restart, and this collection never had it");
       }
-      boolean behind = at.version.number() < minVersion;
+      boolean behind = at.served.version() < minVersion;
       behindSinceMs = behind ? Math.min(behindSinceMs, entry.nowMs()) : Long.MAX_VALUE;
-      if (!behind && at.route.whole() && at.version.through() >= minChange) {
+      if (!behind && at.route.whole() && at.served.through() >= minChange) {
         attempt(at);
         return;
       }
@@ -300,7 +300,7 @@ final class Search<P> {
     } catch (TidemarkException noCopyLeft) {
       Admission admitting = gate.peek();
       if (read instanceof Read.NextPage) {
-        boolean current = admitting != null && admitting.version.number() == at.version.number();
+        boolean current = admitting != null && admitting.served.version() == at.served.version();
         throw current || noCopyLeft.code() != ErrorCode.VIEW_NOT_HELD
             ? noCopyLeft
             : PinnedCursors.expired();
@@ -321,7 +321,7 @@ final class Search<P> {
           case Read.Current current -> current.pin() ? entry.cursors.open(at, entry.nowMs()) : 0;
         };
     end();
-    caller.answer(new Answer<>(at.spec, at.version.number(), at.version.through(), parts, cursor));
+    caller.answer(new Answer<>(at.spec, at.served.version(), at.served.through(), parts, cursor));
   }
 
   private TidemarkException timeout() {

@@ -22,6 +22,7 @@ public final class ShardRequest<P> {
   private final Search<P> search;
   final Peers.Peer peer;
   private final List<SliceId> views;
+  private final long length;
   private final Lease.@Nullable Id lease;
   final long sentAtMs;
   State state = State.AWAITED;
@@ -30,8 +31,10 @@ public final class ShardRequest<P> {
       Search<P> search,
       Peers.Peer peer,
       List<SliceId> views,
+      long length,
       Lease.@Nullable Id lease,
       long sentAtMs) {
+    this.length = length;
     this.lease = lease;
     this.search = search;
     this.peer = peer;
@@ -46,6 +49,11 @@ public final class ShardRequest<P> {
   /** The views to search, one for each of the node's copies that is needed. */
   public List<SliceId> views() {
     return views;
+  }
+
+  /** The length of the tail to search with them. */
+  public long length() {
+    return length;
   }
 
   /** For a page of a pinned cursor: the lease under which the node may have parked them. */

@@ -59,7 +59,12 @@ final class Account {
     }
   }
 
-  /** The same for what it lacks of an object that it claims, whoever pays for that. */
+  void countLines(long bytes) {
+    residentBytes += bytes;
+    currentBytes += bytes;
+  }
+
+  /** As {@link #count}, for what it lacks of an object that it claims, whoever pays for that. */
   void countMissing(Resident resident, int sign) {
     if (resident.state != Resident.State.LOADED && resident.purpose != Purpose.SUPERSEDED) {
       missingBytes += sign * resident.object.charge();

@@ -102,6 +102,15 @@ final class Conversation {
     return reports++;
   }
 
+  /** The same for one of tails, which is no heartbeat. */
+  long nextTailReport() {
+    return reports++;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
   @Nullable String leader() {
     return leader;
   }

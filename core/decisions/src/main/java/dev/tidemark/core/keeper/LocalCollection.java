@@ -6,9 +6,11 @@ import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.SliceRows;
+import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.VersionDelta;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.status.Memory;
@@ -27,6 +29,7 @@ final class LocalCollection<S> {
   final String name;
   final AtomicLong spentMicros = new AtomicLong();
   final AtomicLong usualMicros = new AtomicLong();
+  final LocalTail<S> tail;
   private final ViewKeeper<S> keeper;
   private final ResidentLedger ledger;
   private final Account account = new Account(this::changed);
@@ -55,6 +58,7 @@ final class LocalCollection<S> {
     this.keeper = keeper;
     this.ledger = ledger;
     this.snapshots = new Snapshots<>(this, keeper.io, ledger, keeper.parking, account);
+    this.tail = new LocalTail<>(this, keeper, ledger, snapshots);
     this.gate = entry.addGate(name, () -> keeper.io.post(this::unpinned));
   }
 
@@ -105,11 +109,12 @@ final class LocalCollection<S> {
       keptStaged.computeIfAbsent(change.change(), _ -> stage(given, change));
     }
 
+    Served served = Objects.requireNonNullElseGet(assignment.served(), () -> Served.of(fresh));
     ReplicaReport.Pin admitted = gate.admitting();
     if (!assignment.entry()) {
       gate.stop(nowMs);
     } else if (assignment.offer() != null) {
-      gate.offer(given, assignment.offer(), fresh, nowMs);
+      gate.offer(given, assignment.offer(), fresh, served, nowMs);
     }
     snapshots.assign(
         given,
@@ -119,6 +124,7 @@ final class LocalCollection<S> {
         next,
         nowMs);
     keepStaged(keptStaged);
+    tail.assigned(given, served);
     routine = isRoutine(assignment, given.allShards());
     routed = assignment.offer() == null ? routed : assignment.offer().copies();
     ReplicaReport.Pin admitting = gate.admitting();
@@ -151,6 +157,7 @@ final class LocalCollection<S> {
     current = null;
     next = null;
     snapshots.dropAll();
+    tail.release();
     keepStaged(new LinkedHashMap<>());
     waste = new DeadRowReporter();
   }
@@ -196,18 +203,47 @@ final class LocalCollection<S> {
     return snapshots.ready().stream().filter(slice -> slice.serves(views)).findFirst().orElse(null);
   }
 
-  /** Takes a reference to an open slice that has {@code views}. Any thread may call it. */
-  @Nullable PinnedSnapshot<S> acquire(SliceId views) {
-    for (PinnedSnapshot<S> slice : snapshots.ready()) {
-      if (slice.serves(views) && slice.references.tryAcquire()) {
+  /** The same with a length of the tail. Any thread may call it. */
+  @Nullable PinnedSnapshot<S> find(SliceId views, long length) {
+    for (PinnedSnapshot<S> base : snapshots.ready()) {
+      PinnedSnapshot<S> slice = base.serves(views) ? base.extensions().at(length) : null;
+      if (slice != null && slice.references.held()) {
         return slice;
       }
     }
     return null;
   }
 
-  boolean awaitOpen(List<SliceId> views, Runnable then) {
-    return snapshots.awaitOpen(views, then);
+  /** Whether the slice with {@code views} is open or opening. Any thread may call it. */
+  boolean mayOpen(SliceId views) {
+    return snapshots.opening(views) != null || find(views) != null;
+  }
+
+  /** Runs {@code then} once {@link #find} has these views at this length, or is not about to. */
+  void whenOpen(SliceId views, long length, Runnable then) {
+    PinnedSnapshot<S> base = find(views);
+    PinnedSnapshot<S> opening = snapshots.opening(views);
+    if (base != null && find(views, length) == null) {
+      base.extensions().want(length, then, keeper.nowMs());
+      tail.wake();
+    } else if (base == null && opening != null) {
+      opening.waiters.add(() -> whenOpen(views, length, then));
+    } else {
+      then.run();
+    }
+  }
+
+  /** Whether only its own work is between it and these views at this length. */
+  boolean holds(SliceId views, long length) {
+    PinnedSnapshot<S> base = find(views);
+    return base != null && tail.entries.heldFor(base) >= length;
+  }
+
+  void receive(TailNews news) {
+    tail.receive(news);
+    if (news instanceof TailNews.Promoted promoted) {
+      gate.lengthen(promoted.served());
+    }
   }
 
   /** Whether every slice of current that it is to hold is open. */
@@ -232,14 +268,22 @@ final class LocalCollection<S> {
   private Stream<PinnedSnapshot<S>> lackedOfCurrent() {
     return snapshots.assigned().stream()
         .filter(slice -> slice.purpose == Purpose.CURRENT)
-        .filter(slice -> slice.state != PinnedSnapshot.State.READY);
+        .filter(slice -> !isReady(slice));
+  }
+
+  private boolean isReady(PinnedSnapshot<S> slice) {
+    return slice.state == PinnedSnapshot.State.READY && tail.keepsUp(slice, keeper.nowMs());
   }
 
   boolean isEmpty() {
-    return current == null && snapshots.isEmpty() && account.objects == 0 && gate.pins().isEmpty();
+    return current == null
+        && snapshots.isEmpty()
+        && account.objects + tail.account.objects == 0
+        && gate.pins().isEmpty();
   }
 
   void newSession() {
+    tail.discardUnserved();
     waste = new DeadRowReporter();
     changed();
   }
@@ -252,7 +296,7 @@ final class LocalCollection<S> {
 
     var troubles = new ArrayList<>(account.troubles.values());
     for (PinnedSnapshot<S> slice : snapshots.assigned()) {
-      (slice.state == PinnedSnapshot.State.READY ? open : unready).add(slice.id());
+      (isReady(slice) ? open : unready).add(slice.id());
       if (slice.trouble != null) {
         troubles.add(slice.trouble);
       } else if (slice.spec().opaque()

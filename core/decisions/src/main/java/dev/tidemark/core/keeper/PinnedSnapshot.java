@@ -9,6 +9,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.VersionDiff;
 import java.util.ArrayList;
@@ -18,8 +19,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A slice on its node: the views of one replica's shards at one version. Its assignment holds one
- * reference to it and each search another, and it holds its objects until the last is released.
+ * A slice on its node: the views of one replica's shards at one version, or those with a part of
+ * the tail, which is one of its {@link Extensions}. Its assignment holds one reference to it and
+ * each search another, and it holds its objects until the last is released.
  *
  * @param <S> the engine's open form of it
  */
@@ -33,7 +35,7 @@ public final class PinnedSnapshot<S> {
     READY
   }
 
-  final Snapshots<S> owner;
+  final SliceOwner<S> owner;
   final References references;
   final Version version;
   final long assignedAtMs;
@@ -47,7 +49,7 @@ public final class PinnedSnapshot<S> {
   private final SliceId id;
   final Digests digests;
 
-  /** The segments that its open built from patches, or took over from its base. */
+  /** The segments that its open built from patches and tail entries, or took over from its base. */
   List<Piece> patched = List.of();
 
   /** Their slots. While it opens, these are of all that it may come to have. */
@@ -76,6 +78,23 @@ public final class PinnedSnapshot<S> {
   /** What its open builds on, and only while that runs. */
   @Nullable PinnedSnapshot<S> base;
 
+  /** Another snapshot whose built segments its open may take over, and only while that runs. */
+  @Nullable PinnedSnapshot<S> lender;
+
+  /** The tail entries that its segments lack, and only while it opens. */
+  private List<TailEntry> entries = List.of();
+
+  /** It is what its shards have at every length of the tail from this one to {@link #reach}. */
+  long length;
+
+  volatile long reach;
+
+  /** Whether a search has asked for it to be opened. */
+  boolean awaited;
+
+  /** Set before it is published to searches, unless it is an extension itself. */
+  @Nullable Extensions<S> extensions;
+
   /** Set before the snapshot is published to searches. */
   @Nullable S opened;
 
@@ -100,6 +119,60 @@ public final class PinnedSnapshot<S> {
     BitSet before = like == null ? new BitSet() : like.segments;
     this.segments = owner.claims.claim(spec, id.shards(), before, diff, purpose);
     this.references = new References(() -> owner.lastReleased(this));
+  }
+
+  /** An extension of an open snapshot, which holds the segments for it. */
+  PinnedSnapshot(Extensions<S> owner, PinnedSnapshot<S> of, long nowMs) {
+    this.owner = owner;
+    spec = of.spec;
+    id = of.id;
+    version = of.version;
+    purpose = of.purpose;
+    digests = of.digests;
+    segments = of.segments;
+    assignedAtMs = nowMs;
+    state = State.OPENING;
+    references = new References(() -> owner.lastReleased(this));
+  }
+
+  /** Has its open take in the entries that are not flushed, up to a length. */
+  void include(List<TailEntry> unflushed, long through) {
+    entries = unflushed;
+    reach = through;
+    length = 0;
+    for (int at = unflushed.size() - 1; at >= 0 && length == 0; at--) {
+      length =
+          TailEntry.cutTo(id.shards(), unflushed.subList(at, at + 1)).isEmpty()
+              ? 0
+              : unflushed.get(at).change();
+    }
+  }
+
+  void endOpen() {
+    base = null;
+    lender = null;
+    entries = List.of();
+  }
+
+  Extensions<S> extensions() {
+    return Objects.requireNonNull(extensions);
+  }
+
+  public boolean isExtension() {
+    return owner instanceof Extensions<S>;
+  }
+
+  /**
+   * While it opens: the tail entries to read beside its {@link #pieces}. They may have other shards
+   * too.
+   */
+  public List<TailEntry> entries() {
+    return entries;
+  }
+
+  /** While it opens: whether a search waits, so that work which can be put off should be. */
+  public boolean isAwaited() {
+    return awaited;
   }
 
   public CollectionSpec spec() {
@@ -140,13 +213,13 @@ public final class PinnedSnapshot<S> {
 
   /** Adds a search's CPU time to its collection's heat. */
   public void spent(long micros) {
-    owner.collection.spentMicros.addAndGet(micros);
-    owner.collection.usualMicros.updateAndGet(usual -> usual + (micros - usual) / 16);
+    owner.collection().spentMicros.addAndGet(micros);
+    owner.collection().usualMicros.updateAndGet(usual -> usual + (micros - usual) / 16);
   }
 
   /** The CPU time that its collection's searches have lately taken here, on average. */
   public long usualMicros() {
-    return owner.collection.usualMicros.get();
+    return owner.collection().usualMicros.get();
   }
 
   /** Gives back a reference, from any thread. */

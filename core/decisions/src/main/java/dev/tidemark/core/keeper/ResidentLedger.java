@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResidentLedger {
   private static final long NEVER_FITS = 1L << 45;
+  private static final int AMPLE_SHARE = 50;
   private static final long BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 2_000;
 
@@ -80,6 +81,23 @@ final class ResidentLedger {
   /** Gives back what {@link #tryCharge} took for rows that could not be kept. */
   void refund(long bytes) {
     charged.addAndGet(-bytes);
+  }
+
+  /** Takes room for the lines of tail entries. False if there is none. */
+  boolean tryHoldLines(long bytes) {
+    boolean fits = tryCharge(bytes);
+    total.countLines(fits ? bytes : 0);
+    return fits;
+  }
+
+  void releaseLines(long bytes) {
+    refund(bytes);
+    total.countLines(-bytes);
+  }
+
+  /** Whether more is free than the planner ever leaves a full node. */
+  boolean hasAmpleRoom() {
+    return room() > budgetBytes / AMPLE_SHARE;
   }
 
   /** Enters patched rows that are charged and in memory already. A claim must follow. */

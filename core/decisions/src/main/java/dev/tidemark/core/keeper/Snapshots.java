@@ -6,6 +6,7 @@ import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A snapshot that is no longer assigned takes no more searches. It is disposed of when the last
  * one ends or, if it is not open yet, when its {@link Replica} has no more use for it.
  */
-final class Snapshots<S> {
+final class Snapshots<S> implements SliceOwner<S> {
   static final long REOPEN_MS = 1_000;
 
-  final LocalCollection<S> collection;
+  private final LocalCollection<S> collection;
   final SegmentClaims claims;
   private final ViewKeeper.Io<S> io;
   private final ResidentLedger ledger;
@@ -181,13 +182,20 @@ final class Snapshots<S> {
       case FAILED -> live.remove(snapshot);
       case OPENING -> {}
       case READY -> {
+        snapshot.extensions().dropAll();
         parking.dropped(snapshot);
         snapshot.release();
       }
     }
   }
 
-  void lastReleased(PinnedSnapshot<S> snapshot) {
+  @Override
+  public LocalCollection<S> collection() {
+    return collection;
+  }
+
+  @Override
+  public void lastReleased(PinnedSnapshot<S> snapshot) {
     io.post(() -> dispose(snapshot));
   }
 
@@ -210,7 +218,7 @@ final class Snapshots<S> {
           failed
               ? nowMs >= snapshot.retryAtMs
               : snapshot.state == State.LOADING && claims.isLoaded(snapshot);
-      if (due && replica != null && replica.opening == null) {
+      if (due && replica != null && replica.opening == null && hasEntriesOf(snapshot)) {
         giveUp(replica);
         open(replica, snapshot);
       } else {
@@ -229,7 +237,10 @@ final class Snapshots<S> {
     if (begun == null) {
       return false;
     }
-    if (ledger.lacksRoom() || !account.troubles.isEmpty() || !claims.lacksOnlyWanted(begun)) {
+    if (ledger.lacksRoom()
+        || !account.troubles.isEmpty()
+        || !claims.lacksOnlyWanted(begun)
+        || !hasEntriesOf(begun)) {
       giveUp(replica);
     } else if (claims.isLoaded(begun)) {
       replica.begun = null;
@@ -246,7 +257,22 @@ final class Snapshots<S> {
     }
   }
 
+  /** Whether the node has the tail entries that a snapshot's seals have overtaken. */
+  private boolean hasEntriesOf(PinnedSnapshot<S> snapshot) {
+    return collection.tail.entries.heldFor(snapshot) >= snapshot.version.tail().through();
+  }
+
+  /** Whether some snapshot may be waiting for those. */
+  boolean awaitsEntries() {
+    return assigned.size() > ready.size()
+        && assigned.values().stream()
+            .anyMatch(each -> each.state == State.LOADING && each.version.tail().hasEntries());
+  }
+
   private void open(Replica<S> replica, PinnedSnapshot<S> snapshot) {
+    TailSpan span = snapshot.version.tail();
+    snapshot.include(
+        collection.tail.entries.between(snapshot, span.flushed(), span.through()), span.through());
     snapshot.base = baseFor(replica, snapshot);
     if (snapshot.base != null) {
       snapshot.patchedSegments.or(snapshot.base.patchedSegments);
@@ -278,12 +304,14 @@ final class Snapshots<S> {
         : best;
   }
 
-  void built(PinnedSnapshot<S> opening, Piece patched) {
+  @Override
+  public void built(PinnedSnapshot<S> opening, Piece patched) {
     patched.content().objects().forEach(object -> ledger.built(opening.spec, account, object));
     opening.patchedSegments.or(claims.claim(opening.spec, List.of(patched), opening.purpose));
   }
 
-  void opened(PinnedSnapshot<S> snapshot, Opened<S> opened, long nowMs) {
+  @Override
+  public void opened(PinnedSnapshot<S> snapshot, Opened<S> opened, long nowMs) {
     snapshot.opened = opened.slice();
     snapshot.liveRows = opened.liveRows();
     snapshot.patched = opened.patched();
@@ -298,12 +326,16 @@ final class Snapshots<S> {
       snapshot.state = State.READY;
       snapshot.trouble = null;
       snapshot.waste = opened.waste();
+      snapshot.extensions = new Extensions<>(collection.tail, snapshot);
+      collection.tail.wake();
       publish();
       keepPatched();
     }
   }
 
-  void openFailed(PinnedSnapshot<S> snapshot, ReplicaReport.@Nullable Trouble trouble, long nowMs) {
+  @Override
+  public void openFailed(
+      PinnedSnapshot<S> snapshot, ReplicaReport.@Nullable Trouble trouble, long nowMs) {
     endOpen(snapshot);
     snapshot.patchedSegments = new BitSet();
     if (snapshot.dropped) {
@@ -325,7 +357,8 @@ final class Snapshots<S> {
 
   /** The replica that was opening it, unless that has left the node meanwhile. */
   private @Nullable Replica<S> endOpen(PinnedSnapshot<S> snapshot) {
-    snapshot.base = null;
+    snapshot.endOpen();
+    collection.reachedMilestone();
     opening = opening.stream().filter(other -> other != snapshot).toList();
     // By then it has been published.
     snapshot.waiters.forEach(io::post);
@@ -364,22 +397,9 @@ final class Snapshots<S> {
     return ready;
   }
 
-  /** See {@link ViewKeeper#awaitOpen}. */
-  boolean awaitOpen(List<SliceId> views, Runnable then) {
-    for (PinnedSnapshot<S> snapshot : opening) {
-      if (views.stream().anyMatch(snapshot::serves)) {
-        io.post(
-            () -> {
-              if (opening.contains(snapshot)) {
-                snapshot.waiters.add(then);
-              } else {
-                then.run();
-              }
-            });
-        return true;
-      }
-    }
-    return false;
+  /** The one with these views that is opening, if any is. Any thread may call it. */
+  @Nullable PinnedSnapshot<S> opening(SliceId views) {
+    return opening.stream().filter(snapshot -> snapshot.serves(views)).findFirst().orElse(null);
   }
 
   Collection<PinnedSnapshot<S>> assigned() {

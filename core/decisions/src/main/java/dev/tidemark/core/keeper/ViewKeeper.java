@@ -6,6 +6,8 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.TailNews;
+import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +87,9 @@ public final class ViewKeeper<S> {
   final String id;
   final QueryRouter entry;
   final Parking<S> parking;
+  final TailWork tailWork = new TailWork();
   private final Pages pages;
+  private final Set<Lease.Id> awaitedLeases = new HashSet<>();
   private final ResidentLedger ledger;
   private final Conversation conversation;
   private final HeatMeter heat;
@@ -185,6 +190,12 @@ public final class ViewKeeper<S> {
           .computeIfAbsent(assignment.collection(), this::newCollection)
           .assign(assignment, nowMs);
     }
+    for (TailNews news : command.tails()) {
+      LocalCollection<S> local = published.get(news.collection());
+      if (local != null) {
+        local.receive(news);
+      }
+    }
     command.restore().forEach(io::restore);
     if (toCatchUp == null) {
       toCatchUp = new ArrayList<>(collections.values());
@@ -226,20 +237,45 @@ public final class ViewKeeper<S> {
     ledger.freeFailed(object);
   }
 
-  /** An open has built patched rows, in the room that {@link #tryCharge} gave it. */
+  /**
+   * An open has built a segment from patches or tail entries, in the room that {@link #tryCharge}
+   * gave it.
+   */
   public void built(PinnedSnapshot<S> opening, Piece patched) {
     opening.owner.built(opening, patched);
   }
 
   public void opened(PinnedSnapshot<S> slice, Opened<S> opened) {
     slice.owner.opened(slice, opened, nowMs);
-    slice.owner.collection.reachedMilestone();
   }
 
   /** Takes, renews or ends a lease, for those of its views that this node has. */
   public void lease(Lease lease) {
     LocalCollection<S> local = collections.get(lease.collection());
-    parking.lease(lease, views -> local == null ? null : local.find(views), nowMs);
+    Runnable take =
+        () ->
+            parking.lease(
+                lease, views -> local == null ? null : local.find(views, lease.length()), nowMs);
+    take.run();
+    awaitedLeases.remove(lease.id());
+    if (local != null
+        && !lease.views().stream()
+            .allMatch(
+                views ->
+                    local.find(views, lease.length()) != null
+                        || parking.find(lease.id(), views) != null)) {
+      // A copy that did not serve the first page may have yet to build its length.
+      awaitedLeases.add(lease.id());
+      whenOpen(
+          local,
+          lease.views(),
+          lease.length(),
+          () -> {
+            if (awaitedLeases.remove(lease.id())) {
+              take.run();
+            }
+          });
+    }
   }
 
   /** Starts a page of a pinned cursor, for views that {@link #acquire} has refused. */
@@ -271,7 +307,6 @@ public final class ViewKeeper<S> {
             ? null
             : new ReplicaReport.Trouble(blamed, culprit != null, detail, patchBytes),
         nowMs);
-    slice.owner.collection.reachedMilestone();
   }
 
   /** A running engine would not open a slice. The last object that is new in it is blamed. */
@@ -285,7 +320,6 @@ public final class ViewKeeper<S> {
     } else {
       slice.owner.openFailed(
           slice, new ReplicaReport.Trouble(fresh.getLast(), false, detail, 0, true), nowMs);
-      slice.owner.collection.reachedMilestone();
     }
   }
 
@@ -307,6 +341,15 @@ public final class ViewKeeper<S> {
     return opening.base == null ? null : opening.base.opened();
   }
 
+  /** Another of the engine's slices, whose segments of tail entries an open may take over. */
+  public @Nullable S lender(PinnedSnapshot<S> opening) {
+    return opening.lender == null ? null : opening.lender.opened();
+  }
+
+  long nowMs() {
+    return nowMs;
+  }
+
   /** Starts what the events so far have made possible, and tells the planner. */
   public void advance(long time) {
     act(time);
@@ -319,6 +362,7 @@ public final class ViewKeeper<S> {
     parking.advance(nowMs);
     ledger.advance(nowMs);
     pages.advance(nowMs);
+    tailWork.advance(nowMs);
     for (LocalCollection<S> collection : List.copyOf(toOpen)) {
       if (!collection.advance(nowMs)) {
         toOpen.remove(collection);
@@ -345,6 +389,12 @@ public final class ViewKeeper<S> {
     }
     if (conversation.reportDue(hasNews(), nowMs)) {
       io.send(leader, report());
+    }
+    List<TailProgress> tails = tailWork.takeProgress();
+    if (!tails.isEmpty() && conversation.isOpen()) {
+      io.send(
+          leader,
+          new FromPeer.TailReport(conversation.session(), conversation.nextTailReport(), tails));
     }
   }
 
@@ -388,17 +438,17 @@ public final class ViewKeeper<S> {
   }
 
   /**
-   * Admits this node's part of a search: takes a reference to a slice for each of {@code views}, or
-   * to none. The caller releases each one.
+   * Admits this node's part of a search: takes a reference to a slice for each of {@code views} at
+   * a length of the tail, or to none. The caller releases each one.
    *
    * @throws TidemarkException if it does not hold one of those very views
    */
-  public List<PinnedSnapshot<S>> acquire(String collection, List<SliceId> views) {
+  public List<PinnedSnapshot<S>> acquire(String collection, List<SliceId> views, long length) {
     LocalCollection<S> local = published.get(collection);
     var held = new ArrayList<PinnedSnapshot<S>>(views.size());
     for (SliceId wanted : views) {
-      PinnedSnapshot<S> slice = local == null ? null : local.acquire(wanted);
-      if (slice == null) {
+      PinnedSnapshot<S> slice = local == null ? null : local.find(wanted, length);
+      if (slice == null || !slice.references.tryAcquire()) {
         held.forEach(PinnedSnapshot::release);
         throw new TidemarkException(
             ErrorCode.VIEW_NOT_HELD,
@@ -433,12 +483,39 @@ public final class ViewKeeper<S> {
   }
 
   /**
-   * Whether a slice with some of {@code views} is opening. If so, {@code then} is run on the
-   * keeper's thread once that has ended.
+   * Whether {@link #acquire} may soon succeed. If so, {@code then} is run on the keeper's thread
+   * once that is known.
+   *
+   * @param onlyBuilds is run before it if the node has all that it needs, and waits for nobody
    */
-  public boolean awaitOpen(String collection, List<SliceId> views, Runnable then) {
+  public boolean awaitOpen(
+      String collection, List<SliceId> views, long length, Runnable onlyBuilds, Runnable then) {
     LocalCollection<S> local = published.get(collection);
-    return local != null && local.awaitOpen(views, then);
+    if (local == null || !views.stream().allMatch(local::mayOpen)) {
+      return false;
+    }
+    io.post(
+        () -> {
+          if (views.stream().allMatch(each -> local.holds(each, length))) {
+            onlyBuilds.run();
+          }
+          whenOpen(local, views, length, then);
+        });
+    return true;
+  }
+
+  private void whenOpen(LocalCollection<S> local, List<SliceId> views, long length, Runnable then) {
+    var left = new AtomicInteger(views.size());
+    for (SliceId each : views) {
+      local.whenOpen(
+          each,
+          length,
+          () -> {
+            if (left.decrementAndGet() == 0) {
+              then.run();
+            }
+          });
+    }
   }
 
   /** As {@link PinnedSnapshot#usualMicros}, or 0 if it holds nothing of the collection. */

@@ -52,6 +52,8 @@ final class Calls {
   private final Registrar registrar;
   private final Drafts drafts;
   private final HeldFiles held;
+  private final Appends appends;
+  private final TailReads reads;
 
   Calls(
       PlannerState planner,
@@ -61,7 +63,11 @@ final class Calls {
       Listings listings,
       Drafts drafts,
       Membership membership,
-      HeldFiles held) {
+      HeldFiles held,
+      Appends appends,
+      TailReads reads) {
+    this.appends = appends;
+    this.reads = reads;
     this.held = held;
     this.planner = planner;
     this.drafts = drafts;
@@ -173,7 +179,9 @@ final class Calls {
   private void carryOut(Call<?> call, Consumer<Object> reply, Consumer<TidemarkException> refuse) {
     var outcome = new Outcome<>(reply, refuse);
     switch (call) {
-      case Call.Status c -> listings.describe(runtimes.get(c.collection()), outcome);
+      case Call.Status c ->
+          listings.afterRollCall(() -> describe(runtimes.get(c.collection()), outcome), outcome);
+      case Call.GetVersion c -> list(runtimes.get(c.collection()), c, outcome);
       case Call.ListCollections _ -> listings.list(CellView::summaries, outcome);
       case Call.Cluster _ -> listings.list(CellView::cluster, outcome);
       case Call.ListNodes _ -> listings.list(CellView::nodes, outcome);
@@ -257,12 +265,32 @@ final class Calls {
             .toList());
   }
 
-  private static Version version(CollectionState state, Call.GetVersion call) {
-    if (call.version() == Call.GetVersion.SAVED) {
-      return SavedRows.asVersion(state);
+  private void describe(CollectionRuntime runtime, Outcome<Object> outcome) {
+    reads.whenCounted(runtime, () -> listings.describe(runtime, outcome));
+  }
+
+  private void list(CollectionRuntime runtime, Call.GetVersion call, Outcome<Object> outcome) {
+    boolean ofCurrent =
+        call.version() == Call.GetVersion.CURRENT
+            || call.version() == runtime.state().served().version();
+    if (!ofCurrent) {
+      outcome.done().accept(version(runtime.state(), call.version()));
+      return;
     }
-    long number =
-        call.version() == Call.GetVersion.CURRENT ? state.current().number() : call.version();
+    reads.whenFlushed(
+        runtime,
+        () -> {
+          try {
+            outcome.done().accept(version(runtime.state(), runtime.state().current().number()));
+          } catch (TidemarkException refusal) {
+            outcome.refused().accept(refusal);
+          }
+        });
+  }
+
+  private static Version version(CollectionState state, long number) {
+    String name = state.spec().name();
+if (number == Call.GetVersion.SAVED) { return SavedRows.asVersion(state); }
     Version version =
         state
             .retained(number)
@@ -270,9 +298,16 @@ final class Calls {
                 () ->
                     new TidemarkException(
                         ErrorCode.NOT_FOUND,
-                        "version " + number + " of " + call.collection() + " is not retained"));
+                        "version " + number + " of " + name + " is not retained"));
     if (!state.isWhole(version)) {
-      throw Route.notWhole(call.collection());
+      throw Route.notWhole(name);
+    }
+    if (version.tail().hasEntries()) {
+      // A pipeline would take its segments for all earlier writes, and drop a delete that one
+      // needs.
+      throw new TidemarkException(
+          ErrorCode.BEHIND,
+          "small writes of " + name + " are on their way to the store; ask for current again");
     }
     return version;
   }
@@ -284,6 +319,7 @@ final class Calls {
   private Object answer(Call<?> call) {
     return switch (call) {
       case Call.Submit submit -> submissions.submit(runtimes.get(submit.collection()), submit);
+      case Call.Append c -> appends.append(runtimes.get(c.collection()), c);
       case Call.Admit c -> submissions.admit(runtimes.get(c.collection()), c);
       case Call.Fence c -> fence(c);
       case Call.NameEngine c ->
@@ -291,6 +327,7 @@ final class Calls {
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);
       case Call.ArePinsVoid c -> planner.findNode(c.node()).map(NodeState::hasExpired).orElse(true);
       case Call.Status _,
+          Call.GetVersion _,
           Call.Unused _,
           Call.InUse _,
           Call.ListCollections _,
@@ -328,7 +365,7 @@ final class Calls {
                   .map(node -> node.info())
                   .toList(),
               runtimes.get(c.collection()).state().placement().all());
-      case Call.GetVersion c -> version(runtimes.get(c.collection()).state(), c);
+
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 

@@ -13,6 +13,7 @@ import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.session.Sessions;
+import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerSettings;
@@ -65,6 +66,8 @@ public final class Planner {
   private final Calls calls;
   private final Drafts drafts;
   private final Chores chores;
+  private final Tails tails;
+  private final TailReads tailReads;
   private final Set<String> peers = new LinkedHashSet<>();
 
   /** The collections that the last {@link #advance} looked at. */
@@ -93,6 +96,8 @@ public final class Planner {
     lifecycle = new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings);
 
     drafts = new Drafts(state, runtimes, statuses, jobs, lifecycle::drop);
+    tails = new Tails(state, runtimes, sessions);
+    tailReads = new TailReads(state, tails);
     calls =
         new Calls(
             state,
@@ -102,7 +107,9 @@ public final class Planner {
             listings,
             drafts,
             new Membership(state, ledgers),
-            jobs.held());
+            jobs.held(),
+            new Appends(state, tails),
+            tailReads);
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);
   }
 
@@ -121,6 +128,7 @@ public final class Planner {
     switch (message) {
       case FromPeer.Hello hello -> sessions.hello(hello);
       case FromPeer.Report report -> sessions.report(peer, report);
+      case FromPeer.TailReport report -> tails.report(peer, report);
       case FromPeer.WorkerBeat beat -> jobs.beat(peer, beat);
       case FromPeer.JobEnded ended -> jobs.ended(peer, ended);
     }
@@ -160,12 +168,29 @@ public final class Planner {
       advanceCollections();
     }
     boolean more = chores.advance(state.now(), !behind && !ticks && advanced.isEmpty());
+    advanceTails();
     sessions.publishSingles();
     jobs.dispatch();
     sessions.send(ticks);
     lifecycle.answerCreations();
     state.output().flush();
     return more;
+  }
+
+  /** How long the shell may wait for an event before the next {@link #advance}. */
+  public long restMs() {
+    return Math.min(Timing.TICK_MS, tails.dueInMs());
+  }
+
+  /** A length can let a seal enter next, and a pass can let a length be chosen. */
+  private void advanceTails() {
+    int passes;
+    do {
+      passes = advanced.size();
+      tails.advance(statuses::served, listings::changed);
+      advanceCollections();
+    } while (advanced.size() > passes);
+    tailReads.advance();
   }
 
   private boolean advanceTicked() {
@@ -182,6 +207,7 @@ public final class Planner {
         runtime.advance(statuses::served);
         allocator.advance(runtime);
         sessions.publish(runtime);
+        tails.passed(runtime);
         advanced.add(runtime);
         if (state.agenda().wasTicked(due)) {
           jobs.review(runtime.jobs());

@@ -42,11 +42,13 @@ final class PushBack {
     ReplicaSet collection = runtime.replicas();
     List<Waiting.Seal> seals = collection.backlog().seals();
     boolean slowAnyway =
-        collection.now() - runtime.promotion().promotedAt() > LONG_LOAD_MS
+        collection.now()
+                    - Math.max(runtime.promotion().promotedAt(), runtime.lengths().promotedAt())
+                > LONG_LOAD_MS
             || collection.listenedMs() < LONG_LOAD_MS;
-    if (seals.size() >= (slowAnyway ? MANY_SEALS : FEW_SEALS)
+    if (seals.size() + collection.waitingEntries() >= (slowAnyway ? MANY_SEALS : FEW_SEALS)
         && collection.lagMs() > MAX_LAG_MS
-        && collection.waitedMs(seals.getLast()) < TRICKLE_MS) {
+        && collection.untouchedMs() < TRICKLE_MS) {
       return Optional.of(waiting(runtime));
     }
     return isInDebt(runtime, Compaction.MAX_DEBT) ? Optional.of(inDebt(runtime)) : Optional.empty();
@@ -60,12 +62,25 @@ final class PushBack {
         && beforeBuilding(runtime).isPresent()) {
       return beforeBuilding(runtime);
     }
-    if (runtime.replicas().backlog().seals().size() >= MAX_WAITING_SEALS * (onlyDeletes ? 2 : 1)) {
+    if (hasTooMany(runtime.replicas(), onlyDeletes)) {
       return Optional.of(waiting(runtime));
     }
     return !onlyDeletes && isInDebt(runtime, MAX_DEBT_WHEN_BUILT)
         ? Optional.of(inDebt(runtime))
         : Optional.empty();
+  }
+
+  /** The same for a write that is to be an entry of the tail. */
+  static Optional<String> beforeAppending(CollectionRuntime runtime, boolean onlyDeletes) {
+    if (hasTooMany(runtime.replicas(), onlyDeletes)) {
+      return Optional.of(waiting(runtime));
+    }
+    return onlyDeletes ? Optional.empty() : beforeBuilding(runtime);
+  }
+
+  private static boolean hasTooMany(ReplicaSet collection, boolean onlyDeletes) {
+    return collection.backlog().seals().size() + collection.waitingEntries()
+        >= MAX_WAITING_SEALS * (onlyDeletes ? 2 : 1);
   }
 
   /** Writers wait only for a job that is under way, so nothing can keep them out for good. */

@@ -125,7 +125,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
    * The ids that a filter matched in one edition say nothing of what it matches in the next, or in
    * a later collection of that name.
    */
-  private static void requireMatchedInEdition(CollectionState state, Call.Write write) {
+  static void requireMatchedInEdition(CollectionState state, Call.Write write) {
     boolean leftToAWorker =
         state.draft() != null && Call.Matched.nowhere(state.spec().id()).equals(write.matched());
     if (write.matchedBefore(state.newestSpec()) && !leftToAWorker) {
@@ -135,7 +135,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
     }
   }
 
-  private static void refuse(CollectionRuntime runtime, String reason) {
+  static void refuse(CollectionRuntime runtime, String reason) {
     runtime.compaction().pushedBack();
     throw new TidemarkException(ErrorCode.BACKLOG, reason);
   }

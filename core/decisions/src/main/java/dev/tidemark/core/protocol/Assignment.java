@@ -1,6 +1,7 @@
 package dev.tidemark.core.protocol;
 
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     once.
  * @param entry false once the node is to stop admitting searches
  * @param nextSpec the definition of next, if that opens another edition
+ * @param served what is in service on {@code current}, unless that has never had a tail
  */
 public record Assignment(
     String collection,
@@ -29,9 +31,10 @@ public record Assignment(
     List<Staged> staged,
     @Nullable Route offer,
     boolean entry,
-    @Nullable CollectionSpec nextSpec) {
+    @Nullable CollectionSpec nextSpec,
+    @Nullable Served served) {
 
-  /** One whose next, if any, is of current's edition. */
+  /** One whose next, if any, is of current's edition, and that has no tail. */
   public Assignment(
       String collection,
       @Nullable CollectionSpec spec,
@@ -41,7 +44,7 @@ public record Assignment(
       List<Staged> staged,
       @Nullable Route offer,
       boolean entry) {
-    this(collection, spec, current, next, slices, staged, offer, entry, null);
+    this(collection, spec, current, next, slices, staged, offer, entry, null, null);
   }
 
   /** This node's objects of a waiting change: a seal that loads ahead, or a staged replacement. */

@@ -7,10 +7,12 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftLayout;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -50,6 +52,7 @@ public sealed interface Call<R> {
       case Create create -> create.spec().name();
       case About about -> about.collection();
       case Submit submit -> submit.collection();
+      case Append append -> append.collection();
       case Admit admit -> admit.collection();
       case Locate locate -> locate.collection();
       default -> "";
@@ -339,6 +342,19 @@ public sealed interface Call<R> {
       return new Submit(collection, collectionId, writes, change, external, edition, job, drops);
     }
 
+    @Override
+    public Class<Saved> replyType() {
+      return Saved.class;
+    }
+  }
+
+  /**
+   * Saves a small write as an entry of its collection's tail. It is refused with LOG_FULL if the
+   * tail cannot take it and a seal may, and with CONFLICT if it was checked for another edition.
+   */
+  record Append(
+      String collection, long collectionId, long edition, Write write, List<ShardLines> lines)
+      implements Call<Saved> {
     @Override
     public Class<Saved> replyType() {
       return Saved.class;

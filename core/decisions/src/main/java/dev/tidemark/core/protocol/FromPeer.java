@@ -53,6 +53,11 @@ public sealed interface FromPeer {
   }
 
   /**
+   * What has changed in a node's tails. It takes a place in the sequence of its {@link Report}s.
+   */
+  record TailReport(Session session, long sequence, List<TailProgress> tails) implements FromPeer {}
+
+  /**
    * A worker's heartbeat.
    *
    * @param slots how many long jobs it runs at once. Quick ones run beside them.

@@ -9,6 +9,8 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntry;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,31 @@ public sealed interface Job {
       implements Job {
     public Fold(BuildRules rules, List<Segment> inputs, boolean quick) {
       this(rules, inputs, quick, List.of(), List.of(), 0);
+    }
+  }
+
+  /**
+   * Builds the segments of some tail entries, and submits a {@link Change.Flush}.
+   *
+   * @param cut the file name of the {@link TailCut} that has them, or null if the tail itself does
+   */
+  record Flush(BuildRules rules, List<TailEntry> entries, @Nullable String cut) implements Job {
+    /** The most lines that one takes from a tail. A cut is built whole. */
+    public static final long MAX_BYTES = 4 << 20;
+
+    @Override
+    public boolean quick() {
+      return true;
+    }
+
+    /** A draft or a rollback waits for its cut, and so need not wait for the store too. */
+    public boolean staysInLog(long length) {
+      return cut != null && length <= Convert.MAX_LOGGED_BYTES;
+    }
+
+    public Change.Flush changeOf(List<Content> outputs) {
+      return new Change.Flush(
+          entries.getFirst().change(), entries.getLast().change(), cut, outputs);
     }
   }
 

@@ -8,8 +8,9 @@ import java.util.List;
  * planner knows nothing of leases.
  *
  * @param views none to end it
+ * @param length of the tail on top of them
  */
-public record Lease(Id id, String collection, List<SliceId> views) {
+public record Lease(Id id, String collection, List<SliceId> views, long length) {
   public static final long LASTS_MS = 60_000;
 
   /** An entry never uses a number again. */

@@ -45,8 +45,20 @@ public sealed interface ToPeer {
       List<Assignment> assignments,
       List<String> released,
       List<StoredObject> restore,
-      @Nullable DirectoryUpdate directory)
-      implements ToPeer {}
+      @Nullable DirectoryUpdate directory,
+      List<TailNews> tails)
+      implements ToPeer {
+    /** One with no news of tails. */
+    public Command(
+        Session session,
+        long sequence,
+        List<Assignment> assignments,
+        List<String> released,
+        List<StoredObject> restore,
+        @Nullable DirectoryUpdate directory) {
+      this(session, sequence, assignments, released, restore, directory, List.of());
+    }
+  }
 
   /** Gives a worker a job. It ignores one that it has been given already. */
   record Work(long term, long id, Job job) implements ToPeer {}

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Pieces;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.Version;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +26,8 @@ public record VersionDelta(
     List<Long> views,
     List<Long> removed,
     List<Piece> put,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition,
+    TailSpan tail) {
   public static VersionDelta between(@Nullable Version base, Version version) {
     long number = version.number();
     if (base == null) {
@@ -36,11 +38,12 @@ public record VersionDelta(
           version.views(),
           List.of(),
           version.pieces(),
-          version.definition());
+          version.definition(),
+          version.tail());
     }
     if (base.number() == number) {
       return new VersionDelta(
-          number, number, version.through(), List.of(), List.of(), List.of(), null);
+          number, number, version.through(), List.of(), List.of(), List.of(), null, version.tail());
     }
     List<Piece> put = version.piecesNotIn(base);
     List<Long> removed =
@@ -55,7 +58,8 @@ public record VersionDelta(
         version.views(),
         removed,
         put,
-        Objects.equals(base.definition(), version.definition()) ? null : version.definition());
+        Objects.equals(base.definition(), version.definition()) ? null : version.definition(),
+        version.tail());
   }
 
   /** The version that this describes, given the one numbered {@link #base}. */
@@ -67,7 +71,7 @@ public record VersionDelta(
       return from;
     }
     if (from == null) {
-      return new Version(number, through, views, put, definition);
+      return new Version(number, through, views, put, definition, tail);
     }
     Pieces pieces = from.all();
     for (long id : removed) {
@@ -77,6 +81,6 @@ public record VersionDelta(
       pieces = pieces.with(piece);
     }
     return new Version(
-        number, through, views, pieces, definition == null ? from.definition() : definition);
+        number, through, views, pieces, definition == null ? from.definition() : definition, tail);
   }
 }

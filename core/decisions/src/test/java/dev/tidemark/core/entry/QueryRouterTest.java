@@ -17,6 +17,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -165,7 +166,12 @@ class QueryRouterTest implements QueryRouter.Io {
   }
 
   private void offer(long version, List<Copy> copies) {
-    gate.offer(SPEC, new Route(++lastRoute, version, copies), version(version), nowMs);
+    gate.offer(
+        SPEC,
+        new Route(++lastRoute, version, copies),
+        version(version),
+        Served.of(version(version)),
+        nowMs);
   }
 
   private Client search(Read read) {
@@ -217,7 +223,7 @@ class QueryRouterTest implements QueryRouter.Io {
     assertThat(client.outcome).isEqualTo("waiting");
 
     Version defining = version(3).naming(new Definition(client.fields, Map.of(), List.of()));
-    gate.offer(SPEC, new Route(++lastRoute, 3, COPIES), defining, nowMs);
+    gate.offer(SPEC, new Route(++lastRoute, 3, COPIES), defining, Served.of(defining), nowMs);
     assertThat(client.finish()).isEqualTo("v3 [0, 1]");
   }
 
@@ -398,7 +404,9 @@ class QueryRouterTest implements QueryRouter.Io {
   @Test
   void oneCollectionsWaitersAndCursorsLeaveRoomForAnothers() {
     var spec = new CollectionSpec("other", 2, 2, 2, List.of(), Map.of());
-    entry.addGate("other", () -> {}).offer(spec, new Route(99, 1, COPIES), version(1), nowMs);
+    entry
+        .addGate("other", () -> {})
+        .offer(spec, new Route(99, 1, COPIES), version(1), Served.of(version(1)), nowMs);
     for (int i = 0; i < QueryRouter.MAX_SEARCHES; i++) {
       search(new Read.Current(1L, 0, true)).finish();
       search(new Read.Current(1L, 999, false));

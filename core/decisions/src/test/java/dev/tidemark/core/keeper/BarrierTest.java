@@ -147,9 +147,9 @@ class BarrierTest {
   @Test
   void aSliceServesAnyOfItsShardsWhoseViewsAreTheOnesAskedFor() {
     node.serve(new Version(5, 5, List.of(3L, 5L), List.of()));
-    assertThat(node.keeper.acquire("shop", List.of(new SliceId(ShardSet.of(0), 3)))).hasSize(1);
+    assertThat(node.keeper.acquire("shop", List.of(new SliceId(ShardSet.of(0), 3)), 0)).hasSize(1);
     for (SliceId other : List.of(new SliceId(ShardSet.of(0), 5), new SliceId(ShardSet.of(9), 5))) {
-      assertThatThrownBy(() -> node.keeper.acquire("shop", List.of(other)))
+      assertThatThrownBy(() -> node.keeper.acquire("shop", List.of(other), 0))
           .hasMessageContaining("does not hold");
     }
   }
@@ -157,7 +157,7 @@ class BarrierTest {
   @Test
   void aRefusedSearchHoldsNothing() {
     node.serve(version(1, "a"));
-    assertThatThrownBy(() -> node.keeper.acquire("shop", List.of(slice(1), slice(2))))
+    assertThatThrownBy(() -> node.keeper.acquire("shop", List.of(slice(1), slice(2)), 0))
         .isInstanceOf(TidemarkException.class);
     node.command(List.of(), "shop");
     assertThat(node.decided()).isEqualTo("close 1, free a");

@@ -63,7 +63,7 @@ class ParkingTest {
   }
 
   private void lease(long number, SliceId... views) {
-    node.keeper.lease(new Lease(id(number), "shop", List.of(views)));
+    node.keeper.lease(new Lease(id(number), "shop", List.of(views), 0));
     node.settle();
   }
 

@@ -148,7 +148,7 @@ class PatchedRowsTest {
 
   @Test
   void aPinKeepsThemOnTheDisk() {
-    node.keeper.lease(new Lease(new Lease.Id("n9", 1), "shop", List.of(slice(1))));
+    node.keeper.lease(new Lease(new Lease.Id("n9", 1), "shop", List.of(slice(1)), 0));
     node.assign(version(2, "a"), null);
     node.opened();
     assertThat(node.decided()).endsWith("file p");

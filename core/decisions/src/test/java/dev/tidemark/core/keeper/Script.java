@@ -217,7 +217,7 @@ final class Script implements ViewKeeper.Io<String> {
   }
 
   PinnedSnapshot<String> search(long viewVersion) {
-    return keeper.acquire(spec.name(), List.of(slice(viewVersion))).getFirst();
+    return keeper.acquire(spec.name(), List.of(slice(viewVersion)), 0).getFirst();
   }
 
   void pass(long ms) {

@@ -85,7 +85,7 @@ public final class Gateway {
       throw new TidemarkException(ErrorCode.OVERLOADED, "too many writes from other cells wait");
     }
     return writes
-        .seal(write.collection(), write.key(), write.rows(), write.token())
+        .write(write.collection(), write.key(), write.rows(), write.token())
         .whenComplete((_, _) -> writeBytes.release(write.collection(), bytes))
         .thenApply(change -> new CellProtocol.Saved(change, home));
   }

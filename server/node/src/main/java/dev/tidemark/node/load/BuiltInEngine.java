@@ -8,12 +8,14 @@ import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.PatchedSegment;
 import dev.tidemark.engine.Slice;
+import dev.tidemark.engine.TailParts;
 import dev.tidemark.engine.process.SupervisedEngine.Mender;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.node.load.ObjectMemory.Held;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,12 @@ final class BuiltInEngine implements ServingEngine {
 
   private static final long SMALL_ROWS = 50_000;
   private static final int THREADS_PER_LANE = 4;
+
+  /** The same two, for the lines of a tail. */
+  private static final long INLINE_TAIL_BYTES = 16 << 10;
+
+  private static final long SMALL_TAIL_BYTES = 2 << 20;
+  private static final Executor INLINE = Runnable::run;
 
   final Engine engine;
   final ObjectMemory memory;
@@ -61,21 +70,53 @@ final class BuiltInEngine implements ServingEngine {
   public CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
+      @Nullable View lender,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
-    Slice previous = base instanceof View.InProcess(Slice slice) ? slice : null;
-    Executor lane = laneOf(snapshot.newRows(), snapshot.pieces(), previous);
-    return CompletableFuture.supplyAsync(() -> openNow(snapshot, previous, loaded, patched), lane);
+    Slice previous = base instanceof View.InProcess its ? its.slice() : null;
+    TailParts tail =
+        TailParts.plan(
+            snapshot.spec(),
+            snapshot.id().shards(),
+            snapshot.entries(),
+            List.of(tailOf(base), tailOf(lender)),
+            snapshot.isAwaited());
+    Executor lane = laneOf(snapshot, tail, previous);
+    PatchStore paced =
+        (piece, objects) -> {
+          if (piece.content().charge() > StoredObject.SMALL_BYTES && !lane.equals(INLINE)) {
+            Garbage.OF_THIS_PROCESS.awaitRoom();
+          }
+          return patched.keep(piece, objects);
+        };
+    return CompletableFuture.supplyAsync(
+        () -> openNow(snapshot, tail, previous, loaded, paced), lane);
+  }
+
+  private static TailParts tailOf(@Nullable View view) {
+    return view instanceof View.InProcess its ? its.tail() : TailParts.NONE;
   }
 
   /**
    * A count of rows says nothing of the work of edits. One id may have 200,000 of them, on a row of
    * 1 MiB, and on the caller's event loop they stopped the whole node ({@code EventLoopTest}).
    */
-  private Executor laneOf(long newRows, List<Piece> pieces, @Nullable Slice previous) {
-    if (newRows > SMALL_ROWS) {
+  private Executor laneOf(PinnedSnapshot<View> snapshot, TailParts tail, @Nullable Slice previous) {
+    long newRows = snapshot.newRows();
+    if (newRows > SMALL_ROWS || tail.unbuiltBytes() > SMALL_TAIL_BYTES) {
       return large;
     }
+    if (tail.hasEdits()) {
+      return edited;
+    }
+    if (snapshot.isExtension()) {
+      boolean light =
+          tail.unbuiltBytes() <= INLINE_TAIL_BYTES
+              && previous != null
+              && previous.liveRows().patched().isEmpty();
+      return light ? INLINE : small;
+    }
+    List<Piece> pieces = snapshot.pieces();
     if (pieces.stream().anyMatch(piece -> piece.content().editCount() > 0)) {
       return edited;
     }
@@ -83,34 +124,42 @@ final class BuiltInEngine implements ServingEngine {
         previous == null
             || (previous.liveRows().patched().isEmpty()
                 && pieces.stream().anyMatch(previous.liveRows()::precedes));
-    return newRows <= INLINE_ROWS && onlyNewRows ? Runnable::run : small;
+    return newRows <= INLINE_ROWS && onlyNewRows && tail.unbuiltBytes() <= INLINE_TAIL_BYTES
+        ? INLINE
+        : small;
   }
 
   private Opened<View> openNow(
       PinnedSnapshot<View> snapshot,
+      TailParts planned,
       @Nullable Slice previous,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
     List<Piece> pieces = snapshot.pieces();
-    PatchStore paced =
-        (piece, objects) -> {
-          Garbage.OF_THIS_PROCESS.awaitRoom();
-          return patched.keep(piece, objects);
-        };
+    TailParts tail;
+    try {
+      tail = planned.build(engine, snapshot.id().shards(), snapshot.entries(), patched);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<Piece> all = Stream.concat(pieces.stream(), tail.pieces().stream()).toList();
     Slice slice =
-        engine.slice(snapshot.spec(), snapshot.id().shards(), pieces, loaded, previous, paced);
+        engine.slice(snapshot.spec(), snapshot.id().shards(), all, loaded, previous, patched);
     var waste = new ArrayList<ReplicaReport.Waste>();
-    for (Piece piece : pieces) {
+    for (Piece piece : snapshot.isExtension() ? List.<Piece>of() : pieces) {
       int hidden = slice.hiddenRows(piece.id());
       if (hidden > 0) {
         waste.add(new ReplicaReport.Waste(piece.id(), hidden, slice.hiddenBytes(piece)));
       }
     }
     return new Opened<>(
-        new View.InProcess(slice),
+        new View.InProcess(slice, tail),
         waste,
         slice.liveRows().counts(snapshot.id().shards()),
-        slice.liveRows().patched().stream().map(PatchedSegment::piece).toList());
+        Stream.concat(
+                tail.pieces().stream(),
+                slice.liveRows().patched().stream().map(PatchedSegment::piece))
+            .toList());
   }
 
   /** A slice owns nothing. */

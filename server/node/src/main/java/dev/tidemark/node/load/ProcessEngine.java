@@ -165,6 +165,7 @@ public final class ProcessEngine implements ServingEngine {
   public CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
+      @Nullable View lender,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
     String view = snapshot.spec().name() + "#" + views.incrementAndGet();

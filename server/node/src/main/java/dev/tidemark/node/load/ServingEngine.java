@@ -32,11 +32,13 @@ public sealed interface ServingEngine extends Closeable permits BuiltInEngine, P
    * Joins loaded objects.
    *
    * @param base an earlier view of the same replica to build on, which may be closed
-   * @param patched takes the rows that it builds from patches
+   * @param lender another, whose segments of tail entries it may take over
+   * @param patched takes the segments that it builds from patches and tail entries
    */
   CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
+      @Nullable View lender,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched);
 

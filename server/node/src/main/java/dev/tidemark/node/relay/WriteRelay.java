@@ -4,6 +4,7 @@ import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.core.entry.Patience;
 import dev.tidemark.core.entry.Peers;
 import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -27,8 +28,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands writes to workers. One goes to a second worker only if the first has failed or is stuck,
- * and its key then saves it once. A refusal for load goes to the client, which alone retries those.
+ * Appends small writes to their tails, and hands the others to workers. One goes to a second worker
+ * only if the first has failed or is stuck, and its key then saves it once. A refusal for load goes
+ * to the client, which alone retries those.
  */
 public final class WriteRelay {
   private static final long TIMEOUT_MS = 120_000;
@@ -52,11 +54,13 @@ public final class WriteRelay {
   private final Wire wire;
   private final Directory directory;
   private final TraceNotebook traces;
+  private final SmallWrites small;
   private final Peers workers = new Peers();
   private final AtomicLong bodies = new AtomicLong();
   private final AtomicLong lastBodyAtMs = new AtomicLong();
 
-  public WriteRelay(Wire wire, Directory directory, TraceNotebook traces) {
+  public WriteRelay(Wire wire, Directory directory, TraceNotebook traces, SmallWrites small) {
+    this.small = small;
     this.wire = wire;
     this.directory = directory;
     this.traces = traces;
@@ -83,7 +87,19 @@ public final class WriteRelay {
         wire.bulkConnection(worker), collection, new Lines.Ahead(worker, bodies.incrementAndGet()));
   }
 
-  public CompletableFuture<Long> seal(String collection, String key, Lines rows, WriteToken token) {
+  public CompletableFuture<Long> write(
+      String collection, String key, Lines rows, WriteToken token) {
+    if (rows.body().length > Sealer.SMALL_BYTES) {
+      return seal(collection, key, rows, token);
+    }
+    return Outcomes.orElse(
+        Outcomes.map(small.append(collection, key, rows, token), Call.Saved::change),
+        ErrorCode.LOG_FULL,
+        () -> seal(collection, key, rows, token));
+  }
+
+  private CompletableFuture<Long> seal(
+      String collection, String key, Lines rows, WriteToken token) {
     var seal = new WorkerProtocol.Seal(collection, key, token, rows);
     // A collection's small writes all go to one worker, where they can share a seal.
     int turn =

@@ -276,7 +276,13 @@ public final class SearchService {
       if (ask.node().equals(wire.id())) {
         return shards.serve(
             new ShardServer.Ask(
-                wire.id(), collection, _ -> compiled, false, deadlineNanos, outcome::isGiven),
+                wire.id(),
+                collection,
+                ask.length(),
+                _ -> compiled,
+                false,
+                deadlineNanos,
+                outcome::isGiven),
             ask.views(),
             ask.lease());
       }
@@ -288,7 +294,7 @@ public final class SearchService {
       long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
       var message =
           new ShardServer.Request(
-              collection, ask.views(), ask.lease(), request, loosenings, leftMs);
+              collection, ask.views(), ask.length(), ask.lease(), request, loosenings, leftMs);
       return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
     }
 

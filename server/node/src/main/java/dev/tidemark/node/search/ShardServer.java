@@ -18,6 +18,7 @@ import dev.tidemark.node.load.ParkedSlices;
 import dev.tidemark.node.load.View;
 import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Outcomes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,11 +31,13 @@ public final class ShardServer implements Turns.Cores {
   /**
    * All that one search wants of this node. Its cursor, if any, is the engine's own.
    *
+   * @param length of the tail on top of the views
    * @param round nothing for the first, and then how far each search has loosened
    */
   public record Request(
       String collection,
       List<SliceId> views,
+      long length,
       Lease.@Nullable Id lease,
       SearchCall search,
       List<Loosening> round,
@@ -56,6 +59,7 @@ public final class ShardServer implements Turns.Cores {
   record Ask(
       String node,
       String collection,
+      long length,
       Function<CollectionSpec, EngineSearch> compile,
       boolean forPeer,
       long deadlineNanos,
@@ -131,6 +135,7 @@ public final class ShardServer implements Turns.Cores {
         new Ask(
             self,
             request.collection(),
+            request.length(),
             spec -> compile(spec, request.search(), request.round()),
             true,
             deadlineNanos,
@@ -158,25 +163,47 @@ public final class ShardServer implements Turns.Cores {
       Ask ask, List<SliceId> views, Lease.@Nullable Id lease) {
     List<PinnedSnapshot<View>> slices;
     try {
-      slices = keeper.acquire(ask.collection(), views);
+      slices = keeper.acquire(ask.collection(), views, ask.length());
     } catch (TidemarkException notHeld) {
       return lease == null
           ? searchOnceOpen(ask, views, notHeld)
-          : searchParked(ask, views.getFirst(), lease).thenApply(List::of);
+          : Outcomes.orElse(
+              searchParked(ask, views.getFirst(), lease).thenApply(List::of),
+              ErrorCode.VIEW_NOT_HELD,
+              () -> searchOnceOpen(ask, views, notHeld));
     }
     return searchHeld(ask, views, slices);
   }
 
-  /** A route names a follower ahead of its report, so it may be a moment short of ready. */
+  /**
+   * A route names a follower ahead of its report, so it may be a moment short of ready. And a busy
+   * copy builds a length of its tail only when it is asked for.
+   */
   private CompletableFuture<List<Part<ShardResult>>> searchOnceOpen(
       Ask ask, List<SliceId> views, TidemarkException notHeld) {
     var opened = new CompletableFuture<Boolean>();
-    if (!keeper.awaitOpen(ask.collection(), views, () -> opened.complete(true))) {
+    var onlyBuilds = new CompletableFuture<Boolean>();
+    if (!keeper.awaitOpen(
+        ask.collection(),
+        views,
+        ask.length(),
+        () -> onlyBuilds.complete(true),
+        () -> opened.complete(true))) {
       return CompletableFuture.failedFuture(notHeld);
     }
+    var _ =
+        onlyBuilds
+            .completeOnTimeout(false, HOLD_MS, TimeUnit.MILLISECONDS)
+            .thenAccept(
+                sure -> {
+                  if (!sure) {
+                    opened.complete(false);
+                  }
+                });
     return opened
-        .completeOnTimeout(false, HOLD_MS, TimeUnit.MILLISECONDS)
-        .thenComposeAsync(_ -> searchHeld(ask, views, keeper.acquire(ask.collection(), views)));
+        .thenApply(_ -> keeper.acquire(ask.collection(), views, ask.length()))
+        .thenComposeAsync(slices -> searchHeld(ask, views, slices))
+        .copy();
   }
 
   private CompletableFuture<List<Part<ShardResult>>> searchHeld(

@@ -18,6 +18,7 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -111,13 +112,15 @@ public final class Compaction {
             planner.catalog().uploadEpoch(),
             cap,
             Math.min(cap / 2, MAX_SPANNING_BYTES))
-        .withEdits(collection.state().current().hasEdits())
+        .withEdits(
+            collection.state().current().hasEdits()
+                || collection.state().overtaken().stream().anyMatch(TailEntry::hasEdits))
         .keepingDeletes(planner.catalog().draftsNeedDeletesOf(collection.state()))
         .skipping(planner.catalog().skippedEpochs());
   }
 
   /** A segment must fit the slot of each of its nodes, and the heap of any worker. */
-  private long maxSegmentBytes() {
+  public long maxSegmentBytes() {
     long cap = Math.min(planner.settings().maxSegmentBytes(), buildableBytes.getAsLong());
     for (ReplicaState replica : collection.replicas()) {
       if (!replica.askedShards().isEmpty()) {
@@ -256,15 +259,24 @@ public final class Compaction {
       patchedBytes = Math.max(patchedBytes, Footprint.patched(replica));
     }
     return new Situation.Conditions(
-        collection.now() < overQuotaUntil
-            ? Pressure.DEMAND
-            : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or),
+        pressure(),
         LogRoom.isDue(planner.catalog(), collection.state()),
         collection.isCoveredBy(ReplicaState::isRoutable),
         maxSegmentBytes(),
         patchedBytes,
         writes.refusesPatches(),
         reservations.lackingRoom());
+  }
+
+  private Pressure pressure() {
+    return collection.now() < overQuotaUntil
+        ? Pressure.DEMAND
+        : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or);
+  }
+
+  /** Whether its quota or one of its nodes is so full that any waste is wanted. */
+  public boolean lacksRoom() {
+    return pressure().isTight();
   }
 
   /** The ledgers of the copies that were asked for. A copy for heat shapes no segment. */
@@ -314,7 +326,8 @@ public final class Compaction {
   /** What a job reads must still be in current, and what it replaces must be free. */
   private boolean stillHolds(Job job, List<Job> running) {
     CollectionState state = collection.state();
-    Predicate<Piece> inCurrent = piece -> state.current().piece(piece.id()).isPresent();
+    Predicate<Piece> inCurrent =
+        piece -> piece.isCut() || state.current().piece(piece.id()).isPresent();
     if (state.opening() != null
         || !Objects.requireNonNull(asked).state().spec().equals(state.spec())) {
       return false;
@@ -397,12 +410,18 @@ public final class Compaction {
 
   /**
    * It is not if its own pipeline compacts it, or while its rows are all being replaced. Nor is it
-   * before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}).
+   * before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}). A rewrite that
+   * was ordered waits for the flush of the entries before it, or it would be done twice.
    */
   private boolean isCompactedHere() {
     CollectionState state = collection.state();
     return !state.spec().opaque()
         && state.opening() == null
-        && !state.placement().serving().isEmpty();
+        && !state.placement().serving().isEmpty()
+        && state
+                .tail()
+                .all()
+                .lastThrough(Math.min(state.tail().length(), state.counters().rewrite()))
+            == 0;
   }
 }

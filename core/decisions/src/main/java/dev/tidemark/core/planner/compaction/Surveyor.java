@@ -12,6 +12,7 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -313,8 +314,11 @@ final class Surveyor {
     if (run.cleans()) {
       Set<Long> ids = run.inputs().stream().map(Piece::id).collect(Collectors.toSet());
       ShardSet shards = run.parts().stream().reduce(ShardSet.EMPTY, ShardSet::union);
+      List<TailEntry> overtaken = TailEntry.cutTo(shards, now.state().overtaken());
+      Stream<Piece> lines =
+          overtaken.isEmpty() ? Stream.empty() : Stream.of(now.state().cutOf(overtaken));
       context =
-          now.state().current().piecesOf(shards).stream()
+          Stream.concat(now.state().current().piecesOf(shards).stream(), lines)
               .filter(piece -> !piece.isSummary() && !ids.contains(piece.id()))
               .toList();
     }

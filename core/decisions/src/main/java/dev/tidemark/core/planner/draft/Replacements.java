@@ -74,7 +74,7 @@ record Replacements(CollectionState collection, CollectionState draft) {
             ? Optional.of(new Change.Compact(inputs, compact.outputs(), compact.gather()))
             : Optional.empty();
       }
-      case Change.Seal _, Change.Fold _ -> Optional.empty();
+      case Change.Seal _, Change.Fold _, Change.Flush _ -> Optional.empty();
     };
   }
 

@@ -53,6 +53,10 @@ final class Rollbacks {
   OptionalLong attempt(CollectionRuntime collection, String checkpoint, Pending waiting) {
     CollectionState state = collection.state();
     SavedRows rows = Checkpoints.find(state, checkpoint).rows();
+    if (rows.hasCut()) {
+      return notYet(
+          waiting, "a worker has yet to build the last writes of checkpoint " + checkpoint);
+    }
     boolean keeps = !state.stranded().isEmpty() && rows.through() <= state.newestSpec().edition();
     long through = keeps ? state.counters().seal() : rows.through();
     String name = DraftName.stage(collection.name(), checkpoint, through);
@@ -87,10 +91,12 @@ final class Rollbacks {
       drop.accept(stage);
       return change;
     }
+    return notYet(waiting, "the nodes are still loading checkpoint " + checkpoint);
+  }
+
+  private OptionalLong notYet(Pending waiting, String why) {
     if (planner.now() >= waiting.deadline) {
-      throw new TidemarkException(
-          ErrorCode.UNAVAILABLE,
-          "the nodes are still loading checkpoint " + checkpoint + "; send the call again");
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, why + "; send the call again");
     }
     return OptionalLong.empty();
   }

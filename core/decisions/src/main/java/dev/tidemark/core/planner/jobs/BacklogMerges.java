@@ -31,6 +31,10 @@ record BacklogMerges(ReplicaSet collection, Reservations reservations) {
    * @param compacts whether a job for the served segments runs or is about to
    */
   List<Waiting.Seal> choose(BuildRules rules, long buildableBytes, boolean compacts) {
+    if (collection.waitingEntries() > 0) {
+      return List
+          .of(); // They may lie between the seals. If they wait for long they become seals too.
+    }
     List<Waiting.Seal> seals = Conversions.lastConvertedRun(collection);
     if (reservations.sealLacksRoom()) {
       // Seals need room only for their outcome, and later ones may replace the rows that don't fit.

@@ -35,6 +35,7 @@ public final class CollectionJobs {
   private final BacklogMerges backlog;
   private final Conversions conversions;
   private final Spills spills;
+  private final Flushes flushes;
   private final Workers workers;
   private final List<Job> running = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
@@ -47,7 +48,9 @@ public final class CollectionJobs {
       Compaction compaction,
       Reservations reservations,
       Losses losses,
-      Workers workers) {
+      Workers workers,
+      Flushes flushes) {
+    this.flushes = flushes;
     this.collection = collection;
     this.compaction = compaction;
     this.losses = losses;
@@ -66,6 +69,7 @@ public final class CollectionJobs {
       return List.of();
     }
     var jobs = new ArrayList<>(forWaitingSeals());
+    jobs.addAll(flushes.jobs(running));
     jobs.addAll(compaction.proposed());
     spills.job(compaction::rules, running).ifPresent(jobs::add);
     return jobs;
@@ -115,6 +119,7 @@ public final class CollectionJobs {
     }
     running.add(job);
     conversions.started(job);
+    flushes.started(job);
     return true;
   }
 
@@ -159,6 +164,7 @@ public final class CollectionJobs {
   public boolean hasWork() {
     return !running.isEmpty()
         || compaction.hasWork()
+        || flushes.hasWork()
         || conversions.oldest().isPresent()
         || (!collection.state().spec().opaque() && !forWaitingSeals().isEmpty());
   }
@@ -177,6 +183,10 @@ public final class CollectionJobs {
 
   public Conversions conversions() {
     return conversions;
+  }
+
+  public Flushes flushes() {
+    return flushes;
   }
 
   public Spills spills() {

@@ -72,7 +72,7 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       action.accept(
           replica,
           new Share(
-              replica.held().bytes() + patched,
+              replica.held().bytes() + patched + footprint.tail().of(active),
               replica.held().replacementBytes(),
               steady,
               kept.isEmpty() ? steady : 0,

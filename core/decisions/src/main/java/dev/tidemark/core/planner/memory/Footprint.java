@@ -2,10 +2,12 @@ package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.state.Backlog;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one collection's versions and changes cost a node that holds some of its shards. */
 public final class Footprint {
@@ -58,13 +61,39 @@ public final class Footprint {
   /** The weights in {@link #weighed}. They follow each new version by its difference. */
   private final Map<ShardSet, Weight> weights = new HashMap<>();
 
+  private final TailCharge tail;
+
+  /** A {@link #patchCharge}, with what it was worked out from. */
+  private record PatchCharge(Version newest, Backlog backlog, CollectionSpec spec, long bytes) {}
+
+  private @Nullable PatchCharge patchCharge;
+
   private Version weighed;
   private long expectedBytes;
   private long expectedUntil;
 
   Footprint(ReplicaSet collection) {
     this.collection = collection;
+    tail = new TailCharge(collection);
     weighed = collection.state().newest();
+  }
+
+  public TailCharge tail() {
+    return tail;
+  }
+
+  /** The room for the row that one more patch may give. */
+  @SuppressWarnings("ReferenceEquality") // Each write asks, and these are seldom replaced.
+  public long patchCharge() {
+    CollectionState state = collection.state();
+    if (patchCharge == null
+        || patchCharge.newest() != state.newest()
+        || patchCharge.backlog() != collection.backlog()
+        || patchCharge.spec() != state.spec()) {
+      long bytes = PATCHED_COPIES * patchedRows(1, collection.allShards(), state.spec().indexes());
+      patchCharge = new PatchCharge(state.newest(), collection.backlog(), state.spec(), bytes);
+    }
+    return patchCharge.bytes();
   }
 
   /** Takes the creator's word, for some time, on what one copy will grow to. */
@@ -97,24 +126,35 @@ public final class Footprint {
     return charge;
   }
 
-  /** What a copy comes to with every saved seal. */
+  /** What a copy comes to with every saved write. */
   public long saved(ShardSet shards) {
-    return ofNewest(shards).charge() + added(collection.backlog().seals(), shards);
+    return ofNewest(shards).charge()
+        + added(collection.backlog().seals(), shards)
+        + tailBeside(collection.backlog().seals(), shards);
   }
 
   /** The same from a state alone, which reads all its segments. It is for advisers. */
   public static long saved(CollectionState state, ShardSet shards) {
     long newest = charge(state.newest(), state.shardsIn(state.newest(), shards));
-    return newest + added(state, state.sealsBehindNext(), shards, newest);
+    long tail = state.opening() == null ? TailCharge.of(state.tail(), shards) : 0;
+    return newest + added(state, state.sealsBehindNext(), shards, newest) + tail;
   }
 
   /** What a copy comes to once these changes are in it, and what they replace has been freed. */
   long steady(ShardSet shards, List<Waiting.Seal> seals, List<Waiting> replacements) {
-    long steady = ofNewest(shards).charge() + added(seals, shards);
+    long steady = ofNewest(shards).charge() + added(seals, shards) + tailBeside(seals, shards);
     for (Waiting change : replacements) {
       steady += growth(change, shards);
     }
     return steady;
+  }
+
+  /** An edition in next or among {@code seals} takes the tail's place too. */
+  private long tailBeside(List<Waiting.Seal> seals, ShardSet shards) {
+    Waiting.Seal opening = collection.state().opening();
+    return opening != null && (!seals.isEmpty() || collection.state().inNext(opening))
+        ? 0
+        : tail.of(shards);
   }
 
   /** That, or what it is expected to grow to. */
@@ -228,6 +268,9 @@ public final class Footprint {
 
   /** What a replacement adds to some shards of the newest version: its outputs less its inputs. */
   long growth(Waiting replacement, ShardSet shards) {
+    if (replacement.flushesTail()) {
+      return 0; // Its entries are charged for their lines, and for segments built from them.
+    }
     Version newest = collection.state().newest();
     long growth = replacement.chargeFor(shards);
     if (replacement instanceof Waiting.Swap swap) {

@@ -215,6 +215,13 @@ public final class Ledger {
     return claim.load() == 0 ? 0 : Math.max(0, claim.load() + leftToOthers - free());
   }
 
+  /**
+   * What tail entries may still take: room below the headroom that nothing has to give up first.
+   */
+  public long roomForTails() {
+    return Math.min(spare(), free()) - step();
+  }
+
   /** What could be loaded at this moment. */
   private long free() {
     return capacity() - total.held();

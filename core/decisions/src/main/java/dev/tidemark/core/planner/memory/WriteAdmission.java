@@ -193,7 +193,7 @@ public final class WriteAdmission {
   }
 
   /** A node that is down stops no write. One that a new planner has yet to hear from may be up. */
-  private static boolean counts(NodeState node) {
+  static boolean counts(NodeState node) {
     return node.isLive() || node.presence() == NodeState.Presence.UNHEARD;
   }
 

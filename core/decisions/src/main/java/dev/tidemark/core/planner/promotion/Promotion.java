@@ -89,6 +89,9 @@ public final class Promotion {
       if (slow && !isCovered(seal)) {
         break;
       }
+      if (collection.state().tail().waitsBefore(seal.number())) {
+        break;
+      }
       step.add(seal.number());
     }
     List<Long> chosen = trials.choose(step);
@@ -100,7 +103,7 @@ public final class Promotion {
   }
 
   @SuppressWarnings("ReferenceEquality") // It spares each pass a comparison of all the fields.
-  private boolean awaitsDefinition() {
+  boolean awaitsDefinition() {
     CollectionState state = collection.state();
     if (state.spec() == servedSpec || state.opening() != null) {
       return false;

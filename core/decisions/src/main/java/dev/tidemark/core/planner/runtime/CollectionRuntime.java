@@ -7,15 +7,18 @@ import dev.tidemark.core.planner.barrier.Barrier;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.jobs.CollectionJobs;
+import dev.tidemark.core.planner.jobs.Flushes;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Accounts;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.ReplicaAdmission;
 import dev.tidemark.core.planner.memory.Reservations;
+import dev.tidemark.core.planner.memory.TailAdmission;
 import dev.tidemark.core.planner.memory.WriteAdmission;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.promotion.Promotion;
+import dev.tidemark.core.planner.promotion.TailPromotion;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
@@ -35,6 +38,7 @@ public record CollectionRuntime(
     WriteAdmission writes,
     WriteGate gate,
     Promotion promotion,
+    TailPromotion lengths,
     Losses losses,
     Barrier barrier,
     Compaction compaction,
@@ -60,12 +64,24 @@ public record CollectionRuntime(
         accounts,
         new ReplicaAdmission(replicas, reservations, accounts, ledgers),
         writes,
-        new WriteGate(replicas, new Quota(replicas, reservations.footprint(), compaction), writes),
+        new WriteGate(
+            replicas,
+            new Quota(replicas, reservations.footprint(), compaction),
+            writes,
+            new TailAdmission(replicas, reservations.footprint(), ledgers)),
         promotion,
+        new TailPromotion(replicas, promotion),
         losses,
         barrier,
         compaction,
-        new CollectionJobs(planner, replicas, compaction, reservations, losses, workers),
+        new CollectionJobs(
+            planner,
+            replicas,
+            compaction,
+            reservations,
+            losses,
+            workers,
+            new Flushes(planner, replicas, compaction, reservations.footprint(), ledgers)),
         new DropGuard(planner, replicas.state()));
   }
 
@@ -79,6 +95,7 @@ public record CollectionRuntime(
     accounts.stopWaiting();
     reservations.reset();
     boolean serving = admission.admit(this::giveWay);
+    lengths.abandonIfReplaced();
     losses.handle();
     losses.discardOvertaken();
     promotion.promote(served);

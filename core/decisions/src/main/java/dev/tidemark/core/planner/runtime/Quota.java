@@ -45,6 +45,11 @@ public final class Quota {
     require(bytes);
   }
 
+  /** Whether so many more bytes stay within the quota. */
+  boolean allows(long more) {
+    return excess(more) == null;
+  }
+
   /** Spares a write that was refused from being built again, until it fits. */
   void admitAgain(String key) {
     Long bytes = refused.get(key);

@@ -2,10 +2,12 @@ package dev.tidemark.core.planner.runtime;
 
 import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.memory.Ledger;
+import dev.tidemark.core.planner.memory.TailAdmission;
 import dev.tidemark.core.planner.memory.WriteAdmission;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Problem;
 import java.util.Collections;
@@ -36,13 +38,15 @@ public final class WriteGate {
   private final ReplicaSet collection;
   private final Quota quota;
   private final WriteAdmission room;
+  private final TailAdmission tail;
 
   private @Nullable Refused last;
   private long refusedAt;
   private @Nullable String backlog;
   private long backlogAt;
 
-  WriteGate(ReplicaSet collection, Quota quota, WriteAdmission room) {
+  WriteGate(ReplicaSet collection, Quota quota, WriteAdmission room, TailAdmission tail) {
+    this.tail = tail;
     this.collection = collection;
     this.quota = quota;
     this.room = room;
@@ -77,6 +81,22 @@ public final class WriteGate {
         || (last != null && !Collections.disjoint(keys, last.keys()))) {
       last = null;
     }
+  }
+
+  /**
+   * Charges a new tail entry to its nodes, if there is no doubt that it fits. While a refusal is
+   * fresh, writes are weighed as seals, and the first of those to be saved may end it.
+   */
+  public boolean tryAdmit(TailEntry entry) {
+    if ((last != null && collection.now() - refusedAt < Ledger.DEMAND_MS)
+        || !quota.allows(TailAdmission.WORST_CASE * entry.charge())
+        || !tail.tryAdmit(entry)) {
+      return false;
+    }
+    if (last != null && (collection.now() - refusedAt >= REMEMBERED_MS || lackOfRoom().isEmpty())) {
+      last = null;
+    }
+    return true;
   }
 
   /** Refuses a write before it is built, if it was refused before and would be again. */

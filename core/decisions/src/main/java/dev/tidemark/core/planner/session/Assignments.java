@@ -82,7 +82,8 @@ final class Assignments {
         staged,
         offer,
         told.entry(),
-        next == null || state.opening() == null ? null : state.newestSpec());
+        next == null || state.opening() == null ? null : state.newestSpec(),
+        state.tail().length() == 0 ? null : state.served());
   }
 
   private static boolean isSame(@Nullable Version a, Version b) {

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.session;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,6 +17,7 @@ final class NodeSession {
   final Session id;
 
   final List<Assignment> assignments = new ArrayList<>();
+  final List<TailNews> tails = new ArrayList<>();
   final Set<String> released = new LinkedHashSet<>();
   final Set<StoredObject> restore = new LinkedHashSet<>();
 
@@ -24,6 +26,9 @@ final class NodeSession {
 
   /** Whether it has something to be told. */
   boolean touched;
+
+  /** The lines among {@link #tails}. */
+  long tailBytes;
 
   long nextCommand;
   long nextReport;

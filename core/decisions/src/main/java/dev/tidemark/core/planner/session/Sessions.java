@@ -17,6 +17,7 @@ import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.StoredObject;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the conversation with each query node: see {@link Session}. An assignment waits until the
@@ -91,17 +93,48 @@ public final class Sessions {
   }
 
   public void report(String peer, FromPeer.Report report) {
-    NodeState node = planner.findNode(peer).orElse(null);
-    if (node == null || callers.get(node) == null) {
-      return;
-    }
-    NodeSession session = sessions.get(node);
-    if (session == null
-        || (report.session().equals(session.id) && report.sequence() > session.nextReport)) {
-      open(node);
-    } else if (report.session().equals(session.id) && report.sequence() == session.nextReport) {
+    NodeSession session = expecting(peer, report.session(), report.sequence());
+    if (session != null) {
       accept(session, report);
     }
+  }
+
+  /** Says whether a report is the very next of its session, and then counts it. */
+  boolean takes(String peer, FromPeer.TailReport report) {
+    NodeSession session = expecting(peer, report.session(), report.sequence());
+    if (session != null) {
+      session.nextReport++;
+    }
+    return session != null;
+  }
+
+  /** The session whose next report this is, if there is one. A gap opens another. */
+  private @Nullable NodeSession expecting(String peer, Session id, long sequence) {
+    NodeState node = planner.findNode(peer).orElse(null);
+    if (node == null || callers.get(node) == null) {
+      return null;
+    }
+    NodeSession session = sessions.get(node);
+    if (session == null || (id.equals(session.id) && sequence > session.nextReport)) {
+      open(node);
+      return null;
+    }
+    return id.equals(session.id) && sequence == session.nextReport ? session : null;
+  }
+
+  /** Adds news that has so many bytes of lines to a node's next command, if it is live. */
+  void tell(NodeState node, TailNews news, long bytes) {
+    NodeSession session = node.isLive() ? sessions.get(node) : null;
+    if (session != null) {
+      session.tails.add(news);
+      session.tailBytes += bytes;
+      touch(session);
+    }
+  }
+
+  /** The bytes of lines that its next command has so far. */
+  long tailBytesFor(NodeState node) {
+    return Objects.requireNonNull(sessions.get(node)).tailBytes;
   }
 
   private void open(NodeState node) {
@@ -273,6 +306,7 @@ public final class Sessions {
           told.command(Long.MAX_VALUE);
           session.assignments.removeIf(
               assignment -> assignment.collection().equals(runtime.name()));
+          session.tails.removeIf(news -> news.collection().equals(runtime.name()));
           session.released.add(runtime.name());
         });
   }
@@ -353,7 +387,9 @@ public final class Sessions {
                 drain(session.assignments),
                 drain(session.released),
                 drain(session.restore),
-                routing.updateFor(session)));
+                routing.updateFor(session),
+                drain(session.tails)));
+        session.tailBytes = 0;
         session.sentAt = planner.now();
       }
     }

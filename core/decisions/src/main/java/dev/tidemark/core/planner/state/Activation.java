@@ -18,6 +18,11 @@ public final class Activation {
     firstCommand = Math.min(firstCommand, command);
   }
 
+  /** Whether its assignment has gone out, or goes with the next command. */
+  public boolean isTold() {
+    return firstCommand != Long.MAX_VALUE;
+  }
+
   /** Whether it began before a version was chosen. */
   boolean precedes(long version) {
     return lastVersion < version;

@@ -12,6 +12,9 @@ package dev.tidemark.core.planner.state;
 public record PlannerSettings(
     long replaceAfterMs, long epochMs, long maxSegmentBytes, long checkpointBytes) {
 
+  /** Every snapshot has the tails, and a node may have all of them on its heap too. */
+  private static final long MAX_TAIL_BYTES = 1L << 30;
+
   public static final PlannerSettings DEFAULTS = new PlannerSettings(30_000, 60_000, 512L << 20);
 
   /** With the checkpoints that a heap of 2 GiB has room for. */
@@ -22,5 +25,10 @@ public record PlannerSettings(
   /** An eighth, since a restore has several encoded copies on the heap beside the catalog. */
   public static long checkpointsIn(long heapBytes) {
     return heapBytes / 8;
+  }
+
+  /** How much of a coordinator's heap all tails may take. */
+  public long tailBytes() {
+    return Math.min(checkpointBytes / 2, MAX_TAIL_BYTES);
   }
 }

@@ -19,6 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,13 @@ public final class ReplicaSet {
   private List<ReplicaState> all = List.of();
 
   private final Map<Long, Long> savedAt = new HashMap<>();
+
+  /** When a tail entry was saved, as far as this planner knows. */
+  private record Appended(long change, long at) {}
+
+  /** Those that are not in service yet, oldest first. */
+  private final Deque<Appended> appended = new ArrayDeque<>(0);
+
   private ShardSet allShards;
   private CollectionState state;
   private @Nullable Backlog backlog;
@@ -67,11 +76,19 @@ public final class ReplicaSet {
     allShards = state.spec().allShards();
     assignRoles();
     state.waiting().forEach(change -> savedAt.put(change.number(), planner.now()));
+    state
+        .tail()
+        .unserved()
+        .forEach(entry -> appended.add(new Appended(entry.change(), planner.now())));
     awaitCommit();
   }
 
   /** The one way in which the collection's durable state changes. */
   public void record(CatalogRecord.OfCollection record) {
+    if (record instanceof CatalogRecord.OfTail) {
+      recordOfTail(record);
+      return;
+    }
     planner.garbage().note(this, record, now());
     planner.record(record);
     dropped = record instanceof CatalogRecord.Dropped;
@@ -102,12 +119,51 @@ public final class ReplicaSet {
       }
       savedAt.put(change.number(), now());
     }
+    if (appended.size() > state.tail().unserved().size()) {
+      forgetReplacedEntries();
+    }
     if (binds(record)) {
       awaitCommit();
     }
     if (savedAt.size() > 2 * state.waiting().size()) {
       savedAt.keySet().retainAll(waitingNumbers());
     }
+  }
+
+  /** It changes no segment, file or copy, and comes thousands of times a second. */
+  private void recordOfTail(CatalogRecord.OfCollection record) {
+    planner.record(record);
+    state = planner.catalog().collection(name()).orElseThrow();
+    if (record instanceof CatalogRecord.Appended) {
+      touchedAt = now();
+      appended.add(new Appended(state.counters().change(), now()));
+    } else if (record instanceof CatalogRecord.TailPromoted) {
+      awaitCommit();
+    }
+  }
+
+  /** A seal that has taken the place of some entries has waited as long as they have. */
+  private void forgetReplacedEntries() {
+    Predicate<Appended> isGone = each -> !state.tail().all().has(each.change());
+    appended.stream().filter(isGone).forEach(each -> savedAt.put(each.change(), each.at()));
+    appended.removeIf(isGone);
+  }
+
+  /** Says how long each entry has waited that was put in service since this was last asked. */
+  public void takeServedEntries(LongConsumer waitedMs) {
+    while (!appended.isEmpty() && appended.getFirst().change() <= state.tail().length()) {
+      waitedMs.accept(now() - appended.removeFirst().at());
+    }
+  }
+
+  /** How many tail entries are not in service yet. */
+  public int waitingEntries() {
+    return appended.size();
+  }
+
+  /** How long the oldest of those has waited. */
+  public long tailLagMs() {
+    return appended.isEmpty() ? 0 : now() - appended.getFirst().at();
   }
 
   /**
@@ -200,14 +256,14 @@ public final class ReplicaSet {
     return now() - touchedAt;
   }
 
-  /** How long the oldest seal that is not yet in service has waited. */
+  /** How long the oldest write that is not yet in service has waited. */
   public long lagMs() {
     for (Waiting change : state.waiting()) {
       if (change instanceof Waiting.Seal) {
-        return waitedMs(change);
+        return Math.max(waitedMs(change), tailLagMs());
       }
     }
-    return 0;
+    return tailLagMs();
   }
 
   public String name() {

@@ -30,6 +30,7 @@ public final class ReplicaState {
   private final NodeState node;
   private final Readers.Reader reader = new Readers.Reader();
   private Told told = new Told();
+  private TailFeed feed = new TailFeed();
   private HeldObjects held = new HeldObjects();
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
@@ -69,6 +70,14 @@ public final class ReplicaState {
     return told;
   }
 
+  public TailFeed feed() {
+    return feed;
+  }
+
+  public void restartFeed() {
+    feed = feed.successor();
+  }
+
   public HeldObjects held() {
     return held;
   }
@@ -81,6 +90,9 @@ public final class ReplicaState {
   public void setActive(List<Copy> copies) {
     if (!active.equals(copies)) {
       active = List.copyOf(copies);
+      if (!activeShards.equals(Copy.shardsOf(active))) {
+        restartFeed();
+      }
       activeShards = Copy.shardsOf(active);
       activation = new Activation(collection.state().counters().version());
       // One that comes back has closed its slices meanwhile (PromotionTest).
@@ -178,6 +190,7 @@ public final class ReplicaState {
     patchedBytes = holding == null ? 0 : holding.patchedBytes();
     troubles = holding == null || holding.troubles().isEmpty() ? List.of() : holding.troubles();
     held.reported(holding == null ? List.of() : holding.ready());
+    feed.keepCountsOf(slice -> holding != null && holding.ready().contains(slice));
     if (wasStalled || isStalled()) {
       long now = collection.now();
       stalledSince = wasStalled || now - lastStalledAt < SPELL_MS ? stalledSince : now;

@@ -8,8 +8,8 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.Version;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionStatus.CopyStatus;
 import dev.tidemark.model.status.CollectionSummary;
@@ -41,6 +41,7 @@ public record CollectionView(
     List<Copy> inSync,
     List<String> entries,
     List<SliceRows> rows,
+    long tailBytes,
     boolean crowded) {
 
   public boolean isDraft() {
@@ -53,14 +54,14 @@ public record CollectionView(
         spec.name(),
         spec.shards(),
         spec.copies(),
-        Target.of(catalog.current()),
+        Target.of(catalog.served()),
         catalog.next() == null ? null : Target.of(catalog.newest()),
         catalog.counters().seal(),
         state,
         blocked,
         lagMs,
         catalog.current().all().segments(),
-        catalog.current().all().charge(),
+        catalog.current().all().charge() + tailBytes,
         spec.quotaBytes(),
         problems,
         RecentFreshness.NONE,
@@ -86,7 +87,7 @@ public record CollectionView(
             line.segments(),
             line.bytes(),
             waits,
-            catalog.versions().stream().map(Version::number).toList(),
+            retained(),
             (int) indexes().filter(index -> !spec.wants(index)).count(),
             copies,
             entries)
@@ -94,6 +95,15 @@ public record CollectionView(
             catalog.isWhole(catalog.current()) ? SliceRows.total(catalog.current(), rows) : null)
         .withHealth(spec.quotaBytes(), problems)
         .withSources(catalog.sources());
+  }
+
+  /** Current goes by the number that its answers have. */
+  private List<Long> retained() {
+    Served served = catalog.served();
+    return catalog.versions().stream()
+        .map(each -> each.number() == served.base() ? served.version() : each.number())
+        .sorted()
+        .toList();
   }
 
   /** Those of current, and those that waiting changes would bring into it. */

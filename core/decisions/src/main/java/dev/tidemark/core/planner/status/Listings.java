@@ -87,21 +87,21 @@ public final class Listings {
 
   /** Gives {@code outcome} the collection's status as it is now. */
   public void describe(CollectionRuntime runtime, Outcome<Object> outcome) {
-    if (held != null) {
-      if (hasRoom(held.size(), outcome)) {
-        held.add(() -> describeHeld(runtime.name(), outcome));
-      }
-    } else if (hasRoom(describer.size(), outcome)) {
+    if (hasRoom(describer.size(), outcome)) {
       describer.ask(statuses.view(runtime)::status, outcome::answer);
     }
   }
 
-  /** The collection may have been dropped or replaced while the call was held. */
-  private void describeHeld(String name, Outcome<Object> outcome) {
-    try {
-      describe(runtimes.get(name), outcome);
-    } catch (TidemarkException gone) {
-      outcome.refused().accept(gone);
+  /** Runs a call once the roll call is over. Its collection may have been dropped by then. */
+  public void afterRollCall(Runnable call, Outcome<Object> outcome) {
+    if (held == null) {
+      try {
+        call.run();
+      } catch (TidemarkException gone) {
+        outcome.refused().accept(gone);
+      }
+    } else if (hasRoom(held.size(), outcome)) {
+      held.add(() -> afterRollCall(call, outcome));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.status;
 
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.Tail;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
@@ -91,6 +92,7 @@ public final class Statuses {
         collection.inSync(),
         entries,
         reportedRows(runtime),
+        runtime.footprint().tail().of(collection.allShards()),
         !crowding.isEmpty());
   }
 
@@ -100,9 +102,14 @@ public final class Statuses {
 
   private static List<SliceRows> reportedRows(CollectionRuntime runtime) {
     var reports = new ArrayList<SliceRows>();
+    Tail tail = runtime.state().tail();
     for (ReplicaState replica : runtime.replicas().replicas()) {
       ReplicaReport report = replica.report();
-      reports.addAll(report == null ? List.of() : report.rows());
+      if (tail.served().isEmpty()) {
+        reports.addAll(report == null ? List.of() : report.rows());
+      } else {
+        replica.feed().rowsAt(tail.length()).forEach(reports::add);
+      }
     }
     return reports;
   }
@@ -117,8 +124,8 @@ public final class Statuses {
     Version current = collection.state().current();
     Version newest = collection.state().newest();
     boolean inSync = replica.canServe(current, copy);
-    long readable =
-        replica.canServe(newest, copy) ? newest.number() : inSync ? current.number() : 0;
+    long served = inSync ? collection.state().served().version() : 0;
+    long readable = Math.max(served, replica.canServe(newest, copy) ? newest.number() : 0);
     ShardSet leads = replica.shardsAmong(placement.leaders()).intersection(copy.shards());
     CopyState state;
     if (!replica.node().isLive()) {

@@ -226,15 +226,17 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
           collection.now() - runtime.promotion().newestSince());
     }
     List<Waiting> waiting = runtime.state().waiting();
-    if (!waiting.isEmpty()) {
+    if (waiting.size() + collection.waitingEntries() > 0) {
       findings.add(
           Weight.PASSING,
           Cause.LOADING,
-          "saved changes not yet in service: " + waiting.size(),
+          "saved changes not yet in service: " + (waiting.size() + collection.waitingEntries()),
           "nothing: they enter a version as they are loaded",
           Place.NOWHERE,
           waiting.stream().mapToLong(change -> change.chargeFor(collection.allShards())).sum(),
-          collection.waitedMs(waiting.getFirst()));
+          Math.max(
+              collection.tailLagMs(),
+              waiting.isEmpty() ? 0 : collection.waitedMs(waiting.getFirst())));
     }
   }
 

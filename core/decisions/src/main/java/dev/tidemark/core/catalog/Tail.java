@@ -1,0 +1,87 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.TailEntries;
+import dev.tidemark.model.TailEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A collection's small writes that are in no segment of current.
+ *
+ * @param length the number of the last entry that was put in service, flushed since or not
+ * @param version the number that was given out with that length, or with a base beneath it
+ * @param measuredThrough the last entry that a node is known to have built
+ * @param measuredRatio what it took for those, over their {@link TailEntry#charge}
+ */
+public record Tail(
+    List<TailEntry> entries,
+    long length,
+    long version,
+    long measuredThrough,
+    double measuredRatio) {
+  public static final Tail EMPTY = new Tail(List.of(), 0, 0, 0, 0);
+
+  public Tail {
+    entries = TailEntries.of(entries);
+  }
+
+  /** Its {@link #entries}, with their sums. */
+  public TailEntries all() {
+    return (TailEntries) entries;
+  }
+
+  public List<TailEntry> served() {
+    return all().between(0, length);
+  }
+
+  public List<TailEntry> unserved() {
+    return all().after(length);
+  }
+
+  /** Whether an entry that came before this change is not in service. */
+  public boolean waitsBefore(long change) {
+    return all().lastThrough(change) > length;
+  }
+
+  /** {@code previous} is the number of the write before it, as an entry or as a seal. */
+  Tail append(long change, long previous, long age, CatalogRecord.Appended write) {
+    long stretch = all().has(previous) ? entries.getLast().stretch() : previous;
+    return with(
+        all().with(new TailEntry(change, age, stretch, write.patchCharge(), write.lines())));
+  }
+
+  Tail promoted(long newLength, long newVersion) {
+    return new Tail(entries, newLength, newVersion, measuredThrough, measuredRatio);
+  }
+
+  Tail measured(long through, double ratio) {
+    return new Tail(entries, length, version, through, ratio);
+  }
+
+  Tail trimmed(long flushed) {
+    return all().lastThrough(flushed) == 0 ? this : with(all().after(flushed));
+  }
+
+  Tail withoutUnserved() {
+    return with(served());
+  }
+
+  /**
+   * Without a run whose place a seal has taken. That seal ends the stretch of the entries before
+   * it.
+   */
+  Tail without(long first, long last) {
+    long parted = all().between(last - 1, last).getFirst().stretch();
+    var rest = new ArrayList<>(all().between(0, first - 1));
+    for (TailEntry later : all().after(last)) {
+      long stretch = later.stretch() == parted ? last : later.stretch();
+      rest.add(
+          new TailEntry(later.change(), later.age(), stretch, later.patchCharge(), later.lines()));
+    }
+    return with(rest);
+  }
+
+  private Tail with(List<TailEntry> others) {
+    return new Tail(others, length, version, measuredThrough, measuredRatio);
+  }
+}

@@ -1,0 +1,331 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.SliceRows;
+import dev.tidemark.core.protocol.TailProgress;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.TailEntry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One open slice's <em>extensions</em>: snapshots of it with some length of the tail on top. Any
+ * length that the node holds can be built, from the longest below it, so they are only a cache. The
+ * longest stays, and another until searches have moved on.
+ *
+ * <p>A length is built when a search asks for it, when the node has {@link TailWork time to spare},
+ * or when more is unbuilt than a search should pay for. In the first two cases it is
+ * <em>readable</em> beforehand.
+ */
+final class Extensions<S> implements SliceOwner<S> {
+  /** So much is built in about a millisecond. It is a sum of {@link TailEntry#charge}s. */
+  private static final long MAX_UNBUILT = 96 << 10;
+
+  private static final int MAX_OPEN = 4;
+
+  /**
+   * Searches wait no longer for a length that has not come. Those that ask have given up by then.
+   */
+  private static final long WANTED_MS = Timing.LAG_MS;
+
+  private record Wanted(long sinceMs, List<Runnable> waiters) {}
+
+  private final LocalTail<S> tail;
+  private final PinnedSnapshot<S> base;
+
+  /** The base, and then its extensions by length. It is all that searches see. */
+  private volatile List<PinnedSnapshot<S>> open;
+
+  private final NavigableMap<Long, Wanted> wanted = new TreeMap<>();
+
+  /** What each extension holds of the segments that the node has built, until it is disposed of. */
+  private final Map<PinnedSnapshot<S>, Claim> claims = new HashMap<>();
+
+  private @Nullable PinnedSnapshot<S> opening;
+  private long retryAtMs = Long.MIN_VALUE;
+  private long readable;
+
+  /** It can read all that the node held at this time. */
+  private long caughtUpAtMs = Long.MIN_VALUE;
+
+  /** The reach of the longest when it was last reported. */
+  private long reported = -1;
+
+  Extensions(LocalTail<S> tail, PinnedSnapshot<S> base) {
+    this.tail = tail;
+    this.base = base;
+    open = List.of(base);
+    readable = base.reach;
+  }
+
+  /** The snapshot that has exactly this length, if one is open. Any thread may call it. */
+  @Nullable PinnedSnapshot<S> at(long length) {
+    for (PinnedSnapshot<S> each : open) {
+      if (each.length <= length && length <= each.reach) {
+        return each;
+      }
+    }
+    return null;
+  }
+
+  /** Runs {@code then} once a length is open, or will not be. */
+  void want(long length, Runnable then, long nowMs) {
+    wanted.computeIfAbsent(length, _ -> new Wanted(nowMs, new ArrayList<>(1))).waiters().add(then);
+  }
+
+  /** Starts the next open, if one is due. */
+  void advance(long nowMs) {
+    long held = tail.entries.heldFor(base);
+    serveWanted(held, nowMs);
+    PinnedSnapshot<S> longest = open.getLast();
+    long unbuilt = unbuilt(longest, held);
+    boolean follows = base.purpose != Purpose.SUPERSEDED && held >= tail.served();
+    boolean mayWait =
+        unbuilt <= MAX_UNBUILT
+            && !tail.isCounted()
+            && tail.hasAmpleRoom()
+            && retryAtMs == Long.MIN_VALUE;
+    if (unbuilt > 0 && follows && canOpen(nowMs) && (!mayWait || tail.takeSpareTime())) {
+      open(held, false, nowMs);
+    } else if (unbuilt == 0 || mayWait) {
+      // One that is being built in spare time is reported with its rows, which status would else
+      // ask for.
+      readable = opening != null && opening.reach == held && !opening.awaited ? readable : held;
+      caughtUpAtMs = follows ? nowMs : caughtUpAtMs;
+    }
+  }
+
+  private void serveWanted(long held, long nowMs) {
+    while (!wanted.isEmpty() && wanted.firstKey() <= held) {
+      long length = wanted.firstKey();
+      if (length >= base.length && nowMs >= retryAtMs && unbuilt(below(length), length) > 0) {
+        if (opening == null) {
+          open(length, true, nowMs);
+        }
+        return;
+      }
+      wanted.pollFirstEntry().getValue().waiters().forEach(Runnable::run);
+    }
+  }
+
+  /**
+   * What a snapshot lacks of a length, as far as that is in question. If that is nothing, it stands
+   * for that length from now on.
+   */
+  private long unbuilt(PinnedSnapshot<S> from, long length) {
+    long charge = 0;
+    for (TailEntry entry : tail.entries.between(base, from.reach, length)) {
+      for (ShardLines lines : entry.lines()) {
+        charge += base.id().shards().contains(lines.shard()) ? entry.chargeOf(lines) : 0;
+      }
+      if (charge > MAX_UNBUILT) {
+        break;
+      }
+    }
+    if (charge == 0 && length > from.reach) {
+      from.reach = length;
+    }
+    return charge;
+  }
+
+  private PinnedSnapshot<S> below(long length) {
+    PinnedSnapshot<S> best = base;
+    for (PinnedSnapshot<S> each : open) {
+      best = each.length <= length ? each : best;
+    }
+    return best;
+  }
+
+  private boolean canOpen(long nowMs) {
+    return opening == null && nowMs >= retryAtMs;
+  }
+
+  private void open(long length, boolean awaited, long nowMs) {
+    var extension = new PinnedSnapshot<>(this, base, nowMs);
+    extension.include(tail.entries.between(base, base.version.tail().flushed(), length), length);
+    extension.awaited = awaited;
+    extension.base = below(length);
+    extension.lender = open.size() > 1 ? open.getLast() : tail.longestLike(base);
+    base.references.acquire();
+    claim(extension, extension.base.patched);
+    if (extension.lender != null && extension.lender != extension.base) {
+      claim(extension, extension.lender.patched);
+    }
+    opening = extension;
+    tail.io.open(extension);
+  }
+
+  /** What the base has built, it holds itself. */
+  private void claim(PinnedSnapshot<S> extension, List<Piece> built) {
+    Claim claim = claims.computeIfAbsent(extension, _ -> new Claim(Purpose.CURRENT, () -> {}));
+    for (Piece piece : built) {
+      if (!base.patched.contains(piece)) {
+        tail.ledger.take(claim, base.spec, tail.account, piece.content().objects());
+      }
+    }
+  }
+
+  PinnedSnapshot<S> longest() {
+    return open.getLast();
+  }
+
+  @Override
+  public LocalCollection<S> collection() {
+    return base.owner.collection();
+  }
+
+  @Override
+  public void built(PinnedSnapshot<S> extension, Piece piece) {
+    piece.content().objects().forEach(object -> tail.ledger.built(base.spec, tail.account, object));
+    claim(extension, List.of(piece));
+  }
+
+  @Override
+  public void opened(PinnedSnapshot<S> extension, Opened<S> opened, long nowMs) {
+    extension.opened = opened.slice();
+    extension.liveRows = opened.liveRows();
+    extension.patched = opened.patched();
+    Claim whileOpening = Objects.requireNonNull(claims.remove(extension));
+    claim(extension, opened.patched());
+    tail.ledger.release(whileOpening);
+    endOpen(extension);
+    if (extension.dropped) {
+      dispose(extension);
+      return;
+    }
+    extension.state = PinnedSnapshot.State.READY;
+    retryAtMs = Long.MIN_VALUE;
+    readable = Math.max(readable, extension.reach);
+    caughtUpAtMs =
+        extension.awaited ? caughtUpAtMs : Math.max(caughtUpAtMs, extension.assignedAtMs);
+    var all = new ArrayList<>(open);
+    PinnedSnapshot<S> evicted = all.size() > MAX_OPEN ? all.remove(1) : null;
+    all.add(extension);
+    all.sort(Comparator.comparingLong(each -> each.length));
+    open = all;
+    if (evicted != null) {
+      drop(evicted);
+    }
+  }
+
+  @Override
+  public void openFailed(
+      PinnedSnapshot<S> extension, ReplicaReport.@Nullable Trouble trouble, long nowMs) {
+    endOpen(extension);
+    dispose(extension);
+    retryAtMs = nowMs + Timing.TICK_MS;
+    readable = longest().reach;
+  }
+
+  private void endOpen(PinnedSnapshot<S> extension) {
+    extension.endOpen();
+    opening = null;
+    tail.wake();
+  }
+
+  /** Lets go of what is no longer in use. Says whether it needs another tick. */
+  boolean tick(long nowMs) {
+    dropIf(each -> each != longest() && each.reach < tail.servedAtLastTick());
+    wanted
+        .values()
+        .removeIf(
+            each -> {
+              boolean late = nowMs - each.sinceMs() >= WANTED_MS && opening == null;
+              if (late) {
+                each.waiters().forEach(tail.io::post);
+              }
+              return late;
+            });
+    return open.size() > 2 || !wanted.isEmpty() || retryAtMs != Long.MIN_VALUE;
+  }
+
+  /** Forgets every entry past a length. */
+  void discardAfter(long length) {
+    dropIf(each -> each.length > length);
+    long kept = Math.max(length, base.version.tail().through());
+    open.forEach(each -> each.reach = Math.min(each.reach, kept));
+    readable = Math.min(readable, kept);
+    retryAtMs = Long.MIN_VALUE;
+    reported = -1;
+    if (opening != null && opening.reach > length) {
+      opening.dropped = true;
+    }
+  }
+
+  /** The base takes no more searches. */
+  void dropAll() {
+    dropIf(_ -> true);
+    wanted.values().forEach(each -> each.waiters().forEach(tail.io::post));
+    wanted.clear();
+    if (opening != null) {
+      opening.dropped = true;
+    }
+  }
+
+  private void dropIf(Predicate<PinnedSnapshot<S>> test) {
+    List<PinnedSnapshot<S>> gone =
+        open.size() == 1 ? List.of() : open.stream().skip(1).filter(test).toList();
+    if (!gone.isEmpty()) {
+      open = open.stream().filter(each -> !gone.contains(each)).toList();
+      gone.forEach(this::drop);
+    }
+  }
+
+  private void drop(PinnedSnapshot<S> extension) {
+    extension.dropped = true;
+    tail.parking.dropped(extension);
+    extension.release();
+  }
+
+  @Override
+  public void lastReleased(PinnedSnapshot<S> extension) {
+    tail.io.post(() -> dispose(extension));
+  }
+
+  private void dispose(PinnedSnapshot<S> extension) {
+    if (extension.opened != null) {
+      tail.io.close(extension);
+    }
+    tail.ledger.release(Objects.requireNonNull(claims.remove(extension)));
+    base.release();
+  }
+
+  long readable() {
+    return readable;
+  }
+
+  /** Whether searches may be sent to it: it can read what is in service, or is about to. */
+  boolean keepsUp(long nowMs) {
+    return readable >= tail.served() || nowMs < caughtUpAtMs + Timing.LAG_MS;
+  }
+
+  /** Describes the longest, unless it has done so before. */
+  void reportTo(List<TailProgress.Built> news) {
+    PinnedSnapshot<S> longest = longest();
+    long flushed = base.version.tail().flushed();
+    if (reported != longest.reach
+        && longest.reach > flushed
+        && base.purpose != Purpose.SUPERSEDED) {
+      reported = longest.reach;
+      long bytes = tail.entries.heapBytes(base, flushed, longest.reach);
+      for (Piece piece : longest.patched) {
+        // The rows of patches need their room again, for the base that has their flush.
+        bytes +=
+            base.patched.contains(piece) ? 0 : piece.content().charge() * (piece.id() < 0 ? 2 : 1);
+      }
+      news.add(
+          new TailProgress.Built(
+              new SliceRows(base.id(), longest.liveRows), longest.length, longest.reach, bytes));
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.TailNews;
+import dev.tidemark.core.protocol.TailProgress;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Served;
+import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One collection's tail on this node: it takes the {@link TailNews}, and keeps the ready slices'
+ * {@link Extensions} going.
+ */
+final class LocalTail<S> {
+  private static final long NO_FEED = 0;
+
+  final ViewKeeper.Io<S> io;
+  final ResidentLedger ledger;
+  final Parking<S> parking;
+  final HeldEntries entries;
+
+  /** Apart from the collection's, whose every change calls for a full report. */
+  final Account account;
+
+  private final LocalCollection<S> collection;
+  private final Snapshots<S> snapshots;
+  private final TailWork work;
+
+  private long feed = NO_FEED;
+  private ShardSet shards = ShardSet.EMPTY;
+  private long served;
+  private long servedAtLastTick;
+  private boolean counted;
+
+  /** The ready slices that do not keep up, as of the last look. */
+  private List<PinnedSnapshot<S>> lagging = List.of();
+
+  /** What the planner was last told in this feed. */
+  private @Nullable TailProgress told;
+
+  LocalTail(
+      LocalCollection<S> collection,
+      ViewKeeper<S> keeper,
+      ResidentLedger ledger,
+      Snapshots<S> snapshots) {
+    this.collection = collection;
+    this.snapshots = snapshots;
+    this.ledger = ledger;
+    io = keeper.io;
+    parking = keeper.parking;
+    work = keeper.tailWork;
+    entries = new HeldEntries(ledger);
+    account =
+        new Account(
+            () -> {
+              if (snapshots.assigned().isEmpty()) {
+                collection.changed();
+              }
+            });
+  }
+
+  void receive(TailNews news) {
+    switch (news) {
+      case TailNews.Begin begin -> {
+        discardUnserved();
+        feed = begin.shards().isEmpty() ? NO_FEED : begin.feed();
+        shards = begin.shards();
+      }
+      case TailNews.Entries more -> {
+        entries.add(shards, more);
+        counted = more.counted();
+      }
+      case TailNews.Promoted promoted -> served = Math.max(served, promoted.served().length());
+    }
+    wake();
+  }
+
+  /** Entries that were not in service may since have become a seal, or have been rolled back. */
+  void discardUnserved() {
+    feed = NO_FEED;
+    told = null;
+    entries.discardAfter(served);
+    snapshots.ready().forEach(base -> base.extensions().discardAfter(served));
+  }
+
+  /** To be called with each assignment, once its slices are known. */
+  void assigned(CollectionSpec spec, Served now) {
+    if (spec.hasLost(entries.received()) || spec.hasLost(served)) {
+      release(); // The catalog has gone on from before these entries, and without them.
+    } else if (snapshots.assigned().isEmpty() && feed == NO_FEED) {
+      entries.clear();
+    }
+    served = Math.max(served, now.length());
+    if (served > 0 || entries.received() > 0) {
+      wake();
+    }
+  }
+
+  void release() {
+    served = 0;
+    discardUnserved();
+    entries.clear();
+  }
+
+  void wake() {
+    work.wake(this);
+  }
+
+  /** Takes every slice as far as it can go now. */
+  void advance(long nowMs) {
+    entries.keepFor(snapshots.assigned());
+    entries.charge();
+    List<PinnedSnapshot<S>> behind = List.of();
+    for (PinnedSnapshot<S> base : snapshots.ready()) {
+      base.extensions().advance(nowMs);
+      if (!keepsUp(base, nowMs)) {
+        behind = Stream.concat(behind.stream(), Stream.of(base)).toList();
+      }
+    }
+    if (!behind.equals(lagging)) {
+      lagging = behind;
+      collection.reachedMilestone();
+    }
+    if (snapshots.awaitsEntries()) {
+      collection.changed();
+    }
+    work.tickLater(this);
+  }
+
+  /** Says whether it needs another tick. */
+  boolean tick(long nowMs) {
+    boolean more = false;
+    for (PinnedSnapshot<S> base : snapshots.ready()) {
+      more |= base.extensions().tick(nowMs) || base.extensions().readable() < served;
+    }
+    servedAtLastTick = served;
+    return more || !entries.charge();
+  }
+
+  /** Whether a ready slice is to be reported so. */
+  boolean keepsUp(PinnedSnapshot<S> base, long nowMs) {
+    return base.purpose == Purpose.SUPERSEDED || base.extensions().keepsUp(nowMs);
+  }
+
+  /** What the planner has yet to hear, if anything. */
+  @Nullable TailProgress progress() {
+    if (feed == NO_FEED) {
+      return null;
+    }
+    long readable = Long.MAX_VALUE;
+    var built = new ArrayList<TailProgress.Built>(0);
+    for (PinnedSnapshot<S> base : snapshots.ready()) {
+      base.extensions().reportTo(built);
+      if (base.purpose == Purpose.CURRENT && !lagging.contains(base)) {
+        readable = Math.min(readable, base.extensions().readable());
+      }
+    }
+    TailProgress now =
+        entries.progress(
+            collection.name, feed, shards, readable == Long.MAX_VALUE ? 0 : readable, built);
+    // Only a copy that is catching up is waited for until it holds entries.
+    if (told != null
+        && built.isEmpty()
+        && now.readable() == told.readable()
+        && (now.held() == told.held() || now.held() > served)) {
+      return null;
+    }
+    told = now;
+    return now;
+  }
+
+  /**
+   * The longest extension of another slice of the same replica, whose segments need not be built
+   * again.
+   */
+  @Nullable PinnedSnapshot<S> longestLike(PinnedSnapshot<S> base) {
+    return snapshots.ready().stream()
+        .filter(other -> other.isOfReplica(base.spec, base.id().shards()))
+        .map(other -> other.extensions().longest())
+        .filter(PinnedSnapshot::isExtension)
+        .max(Comparator.comparingLong(each -> each.length))
+        .orElse(null);
+  }
+
+  /** The length in service, as far as this node knows. */
+  long served() {
+    return served;
+  }
+
+  long servedAtLastTick() {
+    return servedAtLastTick;
+  }
+
+  boolean isCounted() {
+    return counted;
+  }
+
+  /**
+   * Whether a later build is sure to fit. If not, only a length that is open is called readable.
+   */
+  boolean hasAmpleRoom() {
+    return ledger.hasAmpleRoom();
+  }
+
+  boolean takeSpareTime() {
+    return work.takeSpareTime(this);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.TailProgress;
+import dev.tidemark.core.protocol.Timing;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's tails that need a look, and the time that it has for building lengths that nobody has
+ * asked for. While that lasts each is built as it comes, and no search waits. Past it the tails
+ * take turns, and one build covers many writes. See journal/tail-on-a-copy.md.
+ */
+final class TailWork {
+  /** At about 200 microseconds each, this is a twenty-fifth of a core. */
+  private static final long MS_PER_SPARE_BUILD = 5;
+
+  private static final long MOST_SAVED_MS = 200;
+
+  private final SequencedSet<LocalTail<?>> due = new LinkedHashSet<>();
+  private final Set<LocalTail<?>> toReport = new LinkedHashSet<>();
+  private final Set<LocalTail<?>> toTick = new LinkedHashSet<>();
+
+  /** Those that wait for spare time, oldest first, and the one whose turn it is. */
+  private final SequencedSet<LocalTail<?>> unbuilt = new LinkedHashSet<>();
+
+  private @Nullable LocalTail<?> inTurn;
+
+  /** The spare time up to this moment has been used. */
+  private long spentUntilMs = Long.MIN_VALUE;
+
+  private long tickedAtMs;
+  private long nowMs;
+
+  void wake(LocalTail<?> tail) {
+    due.add(tail);
+  }
+
+  void tickLater(LocalTail<?> tail) {
+    toTick.add(tail);
+  }
+
+  /** Says whether a tail may build now. If not, it is woken in its turn. */
+  boolean takeSpareTime(LocalTail<?> tail) {
+    if (hasSpareTime() && (unbuilt.isEmpty() || tail == inTurn)) {
+      spentUntilMs = Math.max(spentUntilMs, nowMs - MOST_SAVED_MS) + MS_PER_SPARE_BUILD;
+      return true;
+    }
+    unbuilt.add(tail);
+    return false;
+  }
+
+  private boolean hasSpareTime() {
+    return spentUntilMs < nowMs;
+  }
+
+  void advance(long time) {
+    nowMs = time;
+    if (nowMs - tickedAtMs >= Timing.TICK_MS) {
+      tickedAtMs = nowMs;
+      toTick.stream().filter(tail -> tail.tick(nowMs)).forEach(due::add);
+      toTick.clear();
+    }
+    while (!due.isEmpty()) {
+      look(due.removeFirst());
+    }
+    while (!unbuilt.isEmpty() && hasSpareTime()) {
+      inTurn = unbuilt.removeFirst();
+      look(inTurn);
+    }
+    inTurn = null;
+  }
+
+  private void look(LocalTail<?> tail) {
+    tail.advance(nowMs);
+    toReport.add(tail);
+  }
+
+  /** What the planner has yet to hear. It counts as told. */
+  List<TailProgress> takeProgress() {
+    if (toReport.isEmpty()) {
+      return List.of();
+    }
+    var all = new ArrayList<TailProgress>();
+    for (LocalTail<?> tail : toReport) {
+      TailProgress progress = tail.progress();
+      if (progress != null) {
+        all.add(progress);
+      }
+    }
+    toReport.clear();
+    return all;
+  }
+}

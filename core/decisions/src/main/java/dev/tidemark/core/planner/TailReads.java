@@ -1,0 +1,98 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.planner.session.Tails;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.status.Statuses;
+import dev.tidemark.model.TailSpan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The reads that wait for a collection's tail: a status for its count of rows, and a listing for
+ * its flush.
+ */
+final class TailReads {
+  /** After this long a status goes without its count. */
+  private static final long COUNT_MS = 1_000;
+
+  /** It ends before the caller's node tries another coordinator. */
+  private static final long FLUSH_MS = 2_500;
+
+  private static final int MAX_WAITING = 4_096;
+
+  private record Read(
+      CollectionRuntime runtime, BooleanSupplier isReady, long deadline, Runnable answer) {}
+
+  private final PlannerState planner;
+  private final Tails tails;
+  private final List<Read> waiting = new ArrayList<>();
+
+  TailReads(PlannerState planner, Tails tails) {
+    this.planner = planner;
+    this.tails = tails;
+  }
+
+  /**
+   * Runs {@code answer} once the rows in service are counted. A busy node builds no length unasked.
+   */
+  void whenCounted(CollectionRuntime runtime, Runnable answer) {
+    ReplicaSet collection = runtime.replicas();
+    BooleanSupplier isReady =
+        () -> {
+          boolean ready =
+              runtime.state().tail().served().isEmpty()
+                  || Statuses.rows(runtime) != null
+                  || !collection.isCoveredBy(collection.inSync());
+          tails.count(runtime, !ready);
+          return ready;
+        };
+    await(
+        runtime,
+        isReady,
+        COUNT_MS,
+        () -> {
+          tails.count(runtime, false);
+          answer.run();
+        });
+  }
+
+  /** Runs {@code answer} once current's segments have all the writes that are in service now. */
+  void whenFlushed(CollectionRuntime runtime, Runnable answer) {
+    long length = runtime.state().tail().length();
+    BooleanSupplier isReady =
+        () -> {
+          TailSpan span = runtime.state().current().tail();
+          return span.flushed() >= length && !span.hasEntries();
+        };
+    if (!isReady.getAsBoolean()) {
+      runtime.jobs().flushes().want();
+    }
+    await(runtime, isReady, FLUSH_MS, answer);
+  }
+
+  private void await(
+      CollectionRuntime runtime, BooleanSupplier isReady, long patienceMs, Runnable answer) {
+    if (waiting.size() >= MAX_WAITING || isReady.getAsBoolean()) {
+      answer.run();
+    } else {
+      waiting.add(new Read(runtime, isReady, planner.now() + patienceMs, answer));
+    }
+  }
+
+  void advance() {
+    waiting.removeIf(
+        read -> {
+          boolean ends =
+              planner.now() >= read.deadline()
+                  || read.runtime().replicas().isDropped()
+                  || read.isReady().getAsBoolean();
+          if (ends) {
+            read.answer().run();
+          }
+          return ends;
+        });
+  }
+}

@@ -1,0 +1,243 @@
+package dev.tidemark.core.planner.jobs;
+
+import dev.tidemark.core.catalog.Checkpoint;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.FlushRules;
+import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.planner.compaction.Compaction;
+import dev.tidemark.core.planner.memory.Footprint;
+import dev.tidemark.core.planner.memory.Ledgers;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntries;
+import dev.tidemark.model.TailEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Chooses the tail entries that a worker is to build into segments. Each flush costs an upload and
+ * a base version, so entries that are in service stay until one of these holds:
+ *
+ * <ul>
+ *   <li>they fill a segment, or have waited for a minute;
+ *   <li>they take more than their share of the coordinators' or a node's room;
+ *   <li>something waits for them as segments: a compaction, a draft, a listing or a later seal;
+ *   <li>their writers have paused, and they are enough of the collection to matter to its waste and
+ *       its summary.
+ * </ul>
+ *
+ * Entries that cannot be put in service become a seal, which can wait for room, say what it lacks,
+ * and be merged with later deletes.
+ */
+public final class Flushes {
+  private static final long MAX_AGE_MS = 60_000;
+  private static final long MAX_ROWS = 16_384;
+
+  /** No tail is flushed for its share of a room before it has this much. */
+  private static final long LEAST_SHARE_BYTES = 32 << 10;
+
+  /** A tail matters once it has one in so many of its collection's rows. */
+  private static final int SHARE_THAT_MATTERS = 20;
+
+  /** Writers have paused once they have been quiet for as long as they wrote, within these. */
+  private static final long LEAST_PAUSE_MS = 300;
+
+  private static final long LONGEST_PAUSE_MS = 3_000;
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final PlannerState planner;
+  private final ReplicaSet collection;
+  private final Compaction compaction;
+  private final Footprint footprint;
+  private final Ledgers ledgers;
+
+  /** When the oldest entry was saved that no flush has taken, and when the newest was. */
+  private long oldestAt;
+
+  private long newestAt;
+
+  /** The entries up to this change are due, whatever has become of the cause. */
+  private long wanted;
+
+  public Flushes(
+      PlannerState planner,
+      ReplicaSet collection,
+      Compaction compaction,
+      Footprint footprint,
+      Ledgers ledgers) {
+    this.planner = planner;
+    this.collection = collection;
+    this.compaction = compaction;
+    this.footprint = footprint;
+    this.ledgers = ledgers;
+    oldestAt = collection.state().tail().entries().isEmpty() ? NONE : collection.now();
+  }
+
+  public void appended() {
+    newestAt = collection.now();
+    oldestAt =
+        collection.state().tail().entries().size() == 1 ? newestAt : Math.min(oldestAt, newestAt);
+  }
+
+  /** Has all that is in service now flushed. */
+  public void want() {
+    wanted = collection.state().tail().length();
+    collection.wakeAtNextTick();
+  }
+
+  /** Those that could start now. */
+  List<Job> jobs(List<Job> running) {
+    CollectionState state = collection.state();
+    if (state.tail().entries().isEmpty()
+        && state.checkpoints().isEmpty()
+        && state.opening() == null) {
+      return List.of();
+    }
+    var jobs = new ArrayList<Job>(0);
+    if (!runs(running, true)) {
+      ofCut().ifPresent(jobs::add);
+    }
+    if (!runs(running, false) && state.opening() == null) {
+      List<TailEntry> due = dueEntries();
+      if (!due.isEmpty()) {
+        BuildRules rules = compaction.rules();
+        jobs.add(new Job.Flush(rules, firstOf(due, maxBytes(rules.maxSegmentBytes())), null));
+      } else if (matters() && newestAt - oldestAt < LONGEST_PAUSE_MS) {
+        collection.wakeAtNextTick(); // A longer pause is found by the planner's round.
+      }
+    }
+    return jobs;
+  }
+
+  private static boolean runs(List<Job> running, boolean ofCut) {
+    return running.stream()
+        .anyMatch(job -> job instanceof Job.Flush flush && (flush.cut() != null) == ofCut);
+  }
+
+  private Optional<Job> ofCut() {
+    CollectionState state = collection.state();
+    return state
+        .cuts()
+        .findFirst()
+        .map(
+            cut -> {
+              CollectionSpec newest = state.newestSpec();
+              CollectionSpec layout =
+                  state.checkpoints().stream()
+                      .map(Checkpoint::rows)
+                      .filter(rows -> rows.hasCut() && rows.pieces().getLast().equals(cut))
+                      .findFirst()
+                      .map(SavedRows::spec)
+                      .orElse(newest);
+              StoredObject lines = cut.content().rows();
+              return new Job.Flush(
+                  compaction.rules().withSpec(newest.inEdition(newest.edition(), layout)),
+                  new LazyList<>(
+                      () ->
+                          TailCut.entries(ByteBuffer.wrap(Objects.requireNonNull(lines.logged())))),
+                  lines.file());
+            });
+  }
+
+  private List<TailEntry> dueEntries() {
+    Tail tail = collection.state().tail();
+    if (collection.tailLagMs() >= Timing.STALL_MS) {
+      long stretch = tail.unserved().getFirst().stretch();
+      return tail.unserved().stream().takeWhile(entry -> entry.stretch() == stretch).toList();
+    }
+    return isDue() && !FlushRules.isUnderWay(collection.state()) ? tail.served() : List.of();
+  }
+
+  /** Whether the entries that are in service should be flushed. */
+  private boolean isDue() {
+    CollectionState state = collection.state();
+    if (state.tail().served().isEmpty()) {
+      return false;
+    }
+    long first = state.tail().entries().getFirst().change();
+    long quietMs = collection.now() - newestAt;
+    return isLarge()
+        || collection.now() - oldestAt >= MAX_AGE_MS
+        || first
+            <= Math.max(wanted, Math.max(state.counters().rewrite(), state.current().through()))
+        || !planner.catalog().draftsOf(collection.name()).isEmpty()
+        || compaction.lacksRoom()
+        || (quietMs >= Math.clamp(newestAt - oldestAt, LEAST_PAUSE_MS, LONGEST_PAUSE_MS)
+            && matters());
+  }
+
+  /** Says quickly whether the tail has grown enough to be flushed. */
+  public boolean isLarge() {
+    TailEntries entries = collection.state().tail().all();
+    if (entries.charge() < LEAST_SHARE_BYTES) {
+      return false;
+    }
+    int tails = planner.catalog().tails();
+    long half = planner.settings().tailBytes() / 2;
+    if (entries.rows() >= MAX_ROWS
+        || entries.charge() >= 2 * maxBytes(compaction.maxSegmentBytes())
+        || (planner.catalog().tailBytes() > half / 2 && entries.heapBytes() > half / tails)) {
+      return true;
+    }
+    for (ReplicaState replica : collection.replicas()) {
+      // A tail grows from nothing to this, so together they keep about as much as they leave.
+      long most =
+          2
+              * ledgers.of(replica.node()).roomForTails()
+              / Math.min(tails, replica.node().replicas().size());
+      if (footprint.tail().of(replica.activeShards()) > Math.max(LEAST_SHARE_BYTES, most)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean matters() {
+    long rows = collection.state().tail().all().rows() * SHARE_THAT_MATTERS;
+    for (Iterator<Piece> pieces = collection.state().current().pieces().iterator();
+        rows > 0 && pieces.hasNext(); ) {
+      rows -= pieces.next().content().rowCount();
+    }
+    return rows > 0;
+  }
+
+  /** Whether a flush is due, or will be once the writers pause. */
+  boolean hasWork() {
+    return isDue() || matters() || collection.state().cuts().findAny().isPresent();
+  }
+
+  /** Lines and their indexes must fit a node's slot, whatever their words. */
+  private static long maxBytes(long maxSegmentBytes) {
+    return Math.min(maxSegmentBytes / 4, Job.Flush.MAX_BYTES);
+  }
+
+  /** As many as fit, and at least one. */
+  private static List<TailEntry> firstOf(List<TailEntry> entries, long bytes) {
+    int count = 1;
+    for (long left = bytes - entries.getFirst().heapBytes();
+        count < entries.size() && left >= entries.get(count).heapBytes(); ) {
+      left -= entries.get(count++).heapBytes();
+    }
+    return entries.subList(0, count);
+  }
+
+  void started(Job job) {
+    if (job instanceof Job.Flush flush && flush.cut() == null) {
+      wanted = collection.state().tail().length();
+      oldestAt = collection.waitingEntries() == 0 ? NONE : collection.now();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tidemark.core.protocol;
+
+import java.util.List;
+
+/**
+ * How far a node has got with a collection's tail.
+ *
+ * @param feed that of the last {@link TailNews.Begin}
+ * @param after it has its shards' entries above this change, up to {@code held}
+ * @param readable the longest tail that each of its ready slices of current can be searched at
+ * @param built what it has built since it last said
+ */
+public record TailProgress(
+    String collection, long feed, long after, long held, long readable, List<Built> built) {
+  /**
+   * A slice with a part of the tail. It is the same at every length from {@code length} to {@code
+   * reach}.
+   *
+   * @param bytes what that part takes, as lines and as all that was built from them
+   */
+  public record Built(SliceRows rows, long length, long reach, long bytes) {
+    public boolean isAt(long other) {
+      return length <= other && other <= reach;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tidemark.model;
+
+import java.util.Arrays;
+
+/**
+ * The lines that one small write has for one shard, checked and in their order.
+ *
+ * @param bytes JSON Lines, each with its line end. Never modified.
+ * @param rows all its lines
+ * @param edits those with a revision or a condition, and the patches
+ * @param patches those from which a copy may have to build a whole row
+ */
+@SuppressWarnings("ArrayRecordComponent") // It compares its bytes itself.
+public record ShardLines(int shard, byte[] bytes, int rows, int deletes, int edits, int patches) {
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ShardLines that
+        && shard == that.shard
+        && Arrays.equals(bytes, that.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * shard + Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return rows + " lines of shard " + shard;
+  }
+}

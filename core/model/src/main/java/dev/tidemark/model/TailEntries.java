@@ -1,0 +1,138 @@
+package dev.tidemark.model;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Entries in order of number: an immutable list that grows in constant time. A longer list shares
+ * the array of the one that it was made from, unless another has taken the next place there.
+ */
+public final class TailEntries extends AbstractList<TailEntry> implements RandomAccess {
+  public static final TailEntries NONE =
+      new TailEntries(new TailEntry[0], new AtomicInteger(), 0, 0, 0, 0);
+
+  private final TailEntry[] array;
+
+  /** How many places of the array any list has taken. */
+  private final AtomicInteger taken;
+
+  private final int size;
+  private final long heapBytes;
+  private final long charge;
+  private final long rows;
+
+  private TailEntries(
+      TailEntry[] array, AtomicInteger taken, int size, long heapBytes, long charge, long rows) {
+    this.array = array;
+    this.taken = taken;
+    this.size = size;
+    this.heapBytes = heapBytes;
+    this.charge = charge;
+    this.rows = rows;
+  }
+
+  public static TailEntries of(List<TailEntry> entries) {
+    return entries instanceof TailEntries same ? same : NONE.withAll(entries);
+  }
+
+  public TailEntries withAll(List<TailEntry> later) {
+    TailEntries result = this;
+    for (TailEntry entry : later) {
+      result = result.with(entry);
+    }
+    return result;
+  }
+
+  public TailEntries with(TailEntry later) {
+    if (size > 0 && later.change() <= array[size - 1].change()) {
+      throw new IllegalArgumentException("change " + later.change() + " is out of order");
+    }
+    boolean shares = size < array.length && taken.compareAndSet(size, size + 1);
+    TailEntry[] longer = array;
+    if (!shares) {
+      longer = new TailEntry[2 * size + 2];
+      System.arraycopy(array, 0, longer, 0, size);
+    }
+    longer[size] = later;
+    return new TailEntries(
+        longer,
+        shares ? taken : new AtomicInteger(size + 1),
+        size + 1,
+        heapBytes + later.heapBytes(),
+        charge + later.charge(),
+        rows + later.rows());
+  }
+
+  /** Those whose numbers are above {@code after}, and at most {@code through}. */
+  public List<TailEntry> between(long after, long through) {
+    int from = countThrough(after);
+    return subList(from, Math.max(from, countThrough(through)));
+  }
+
+  public List<TailEntry> after(long change) {
+    return subList(countThrough(change), size);
+  }
+
+  /** The highest number that is at most {@code change}, or 0. */
+  public long lastThrough(long change) {
+    int count = countThrough(change);
+    return count == 0 ? 0 : array[count - 1].change();
+  }
+
+  public boolean has(long change) {
+    return change > 0 && lastThrough(change) == change;
+  }
+
+  private int countThrough(long change) {
+    return countThrough(this, change);
+  }
+
+  /**
+   * How many of some entries, which are in order, have a number up to {@code change}. Nearly every
+   * question is about the newest few, so it strides back from the end.
+   */
+  public static int countThrough(List<TailEntry> entries, long change) {
+    int high = entries.size();
+    int low = high;
+    for (int stride = 1; low > 0 && entries.get(low - 1).change() > change; stride *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - stride);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).change() <= change) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The sum of their {@link TailEntry#heapBytes}. */
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /** The sum of their {@link TailEntry#charge}s. */
+  public long charge() {
+    return charge;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  @Override
+  public TailEntry get(int index) {
+    return array[Objects.checkIndex(index, size)];
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.tidemark.node.relay;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.write.TailWriter;
+import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.TailRows;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.WriteToken;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Lines;
+import dev.tidemark.wire.Outcomes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Carries out the {@link TailWriter}'s steps, on the thread that a write came on unless it is
+ * heavy.
+ */
+public final class SmallWrites {
+  /** This much JSON is checked in a fraction of a millisecond. */
+  private static final int LIGHT_BYTES = 16 << 10;
+
+  /** It outlasts a failover. */
+  private static final long TIMEOUT_MS = 10_000;
+
+  private final TailWriter writer = new TailWriter();
+  private final CoordinatorLink link;
+  private final Engine engine;
+
+  public SmallWrites(CoordinatorLink link, Engine engine) {
+    this.link = link;
+    this.engine = engine;
+  }
+
+  /** As {@link TailWriter#append}. If its caller fails the result, the write is not sent again. */
+  CompletableFuture<Call.Saved> append(
+      String collection, String key, Lines rows, WriteToken token) {
+    var identity =
+        new Call.Write(key, rows.digest(), token, rows.source(), rows.matched(), rows.findsRows());
+    var steps = new Steps(rows.body());
+    writer.append(
+        new Call.Admit(collection, identity, rows.body().length),
+        steps,
+        new Outcome<>(steps.result::complete, steps.result::completeExceptionally));
+    return steps.result;
+  }
+
+  private final class Steps implements TailWriter.Io {
+    final CompletableFuture<Call.Saved> result = new CompletableFuture<>();
+    private final byte[] body;
+
+    Steps(byte[] body) {
+      this.body = body;
+    }
+
+    @Override
+    public <R> void call(Call<R> call, Outcome<R> outcome) {
+      if (!result.isDone()) {
+        CompletableFuture<R> reply = link.call(call, TIMEOUT_MS);
+        var _ =
+            result.whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    reply.completeExceptionally(failure);
+                  }
+                });
+        Outcomes.report(() -> reply, outcome);
+      }
+    }
+
+    @Override
+    public void check(CollectionSpec spec, Outcome<List<ShardLines>> outcome) {
+      Supplier<List<ShardLines>> check = () -> TailRows.check(engine, spec, body);
+      Outcomes.report(
+          () ->
+              body.length > LIGHT_BYTES
+                  ? CompletableFuture.supplyAsync(check)
+                  : CompletableFuture.completedFuture(check.get()),
+          outcome);
+    }
+  }
+}
