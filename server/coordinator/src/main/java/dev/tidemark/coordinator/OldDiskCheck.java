@@ -39,7 +39,7 @@ final class OldDiskCheck {
       var versions = new HashMap<String, Versions>();
       for (CollectionState it : catalog.collections()) {
         versions.put(
-            it.spec().name(), new Versions(it.current().number(), it.counters().version()));
+            it.spec().name(), new Versions(it.served().version(), it.counters().version()));
       }
       start = new Start(catalog.term(), catalog.floor(), versions);
     }
@@ -61,7 +61,7 @@ final class OldDiskCheck {
             start
                 .versions()
                 .getOrDefault(held.collection(), new Versions(start.floor(), start.floor()));
-        long served = held.admitting() == null ? 0 : held.admitting().version();
+        long served = held.served();
         long version =
             Stream.concat(held.ready().stream(), held.unready().stream())
                 .mapToLong(SliceId::viewVersion)

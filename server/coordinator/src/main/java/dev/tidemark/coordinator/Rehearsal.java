@@ -136,6 +136,7 @@ final class Rehearsal implements Planner.Io {
         pin,
         pin == null ? List.of() : List.of(pin),
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 }

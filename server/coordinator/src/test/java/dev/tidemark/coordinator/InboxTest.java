@@ -38,7 +38,7 @@ class InboxTest {
     var holding =
         new ReplicaReport(
             "shop", List.of(), List.of(), List.of(), List.of(), 0, 0, 0, 0, troubles, null,
-            List.of(), List.of(), List.of());
+            List.of(), List.of(), List.of(), 0);
     var report =
         new FromPeer.Report(
             Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false, false);

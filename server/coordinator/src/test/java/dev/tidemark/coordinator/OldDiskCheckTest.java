@@ -64,8 +64,21 @@ class OldDiskCheckTest {
     List<SliceId> ready = List.of(new SliceId(ShardSet.of(0), version));
     var holding =
         new ReplicaReport(
-            "shop", ready, List.of(), List.of(), List.of(), 0, 0, 0, 0, List.of(), served,
-            List.of(), List.of(), List.of());
+            "shop",
+            ready,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            served,
+            List.of(),
+            List.of(),
+            List.of(),
+            served == null ? 0 : served.version());
     return check.lossShownBy(
         "n1",
         new FromPeer.Report(

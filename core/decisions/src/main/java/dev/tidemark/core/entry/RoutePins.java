@@ -78,6 +78,12 @@ public final class RoutePins {
     return now == null ? null : now.pin();
   }
 
+  /** The version that its answers name, or 0. */
+  public long served() {
+    Admission now = admitting;
+    return now == null ? 0 : now.served.version();
+  }
+
   /** The older routes in use. One that is not listed can never be pinned again. */
   public List<ReplicaReport.Pin> pins() {
     left.removeIf(admission -> !admission.references.held());

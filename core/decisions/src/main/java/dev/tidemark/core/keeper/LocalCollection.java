@@ -331,8 +331,7 @@ final class LocalCollection<S> {
         gate.admitting(),
         gate.pins(),
         waste.take(snapshots.ready()),
-        snapshots.ready().stream()
-            .map(slice -> new SliceRows(slice.id(), slice.liveRows))
-            .toList());
+        snapshots.ready().stream().map(slice -> new SliceRows(slice.id(), slice.liveRows)).toList(),
+        gate.served());
   }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param waste the segments whose hidden rows have grown by a thirty-second of their rows or bytes
  *     since it was last given in this session. It is an estimate for one that is read in part.
  * @param rows the live rows of those of {@code ready} whose engine counts them
+ * @param served the version that it admits searches at, with its tail, or 0
  */
 public record ReplicaReport(
     String collection,
@@ -39,7 +40,8 @@ public record ReplicaReport(
     @Nullable Pin admitting,
     List<Pin> pins,
     List<Waste> waste,
-    List<SliceRows> rows) {
+    List<SliceRows> rows,
+    long served) {
   /** Whether it has the bytes of an earlier report, and no news of hidden rows. */
   public boolean countsAs(ReplicaReport earlier) {
     return waste.isEmpty()

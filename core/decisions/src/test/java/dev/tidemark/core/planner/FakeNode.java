@@ -143,7 +143,8 @@ final class FakeNode {
                 admitting.get(name),
                 pins.getOrDefault(name, List.of()),
                 name.equals("shop") ? waste : List.of(),
-                List.of()));
+                List.of(),
+                0));
       }
     }
     changed.clear();

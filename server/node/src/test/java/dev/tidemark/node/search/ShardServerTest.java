@@ -56,6 +56,7 @@ class ShardServerTest {
         new ShardServer.Request(
             "shop",
             List.of(VIEWS),
+            0,
             new Lease.Id("n1", 2),
             call,
             List.of(

@@ -100,7 +100,8 @@ final class ModelNode {
               admitting.get(name),
               List.of(),
               waste.apply(name),
-              List.of()));
+              List.of(),
+              0));
     }
     return new FromPeer.Report(
         session, reports++, applied, Memory.NONE, holdings, emptied, 0, heat, false, false);
