@@ -1,5 +1,6 @@
 package dev.tidemark.model;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param views each shard's view, named by the version that last changed that shard
  * @param pieces in order of segment id
  * @param definition what it is searched by. It is left out where a version only lists pieces.
+ * @param tail left out of the JSON, since only a version that needs no entry is listed
  */
 public record Version(
     long number,
@@ -23,7 +25,7 @@ public record Version(
     List<Long> views,
     List<Piece> pieces,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition,
-    TailSpan tail) {
+    @JsonIgnore TailSpan tail) {
   public Version {
     views = Views.of(views);
     pieces = Pieces.of(pieces);

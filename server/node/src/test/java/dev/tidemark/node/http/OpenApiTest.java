@@ -35,6 +35,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
 import dev.tidemark.node.http.TestServer.Response;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -232,7 +233,8 @@ class OpenApiTest {
             "/State", State.values(),
             "/FieldType", FieldType.values(),
             "/CopyStatus/properties/state", CollectionStatus.CopyState.values(),
-            "/SegmentView/properties/origin", Segment.Origin.values(),
+            "/SegmentView/properties/origin",
+                EnumSet.complementOf(EnumSet.of(Segment.Origin.LINES)),
             "/IndexRequest/properties/analyzer", IndexRequest.ANALYZERS)
         .forEach(
             (pointer, values) ->
