@@ -44,7 +44,9 @@ public final class ChangeRules {
       return; // It shortens a draft's trail, which no node loads.
     }
     boolean amends = OpaqueCompaction.sealAmendedBy(state, change).isPresent();
-    if (opening != null && !(change instanceof Change.Seal || change instanceof Change.Flush) && !amends) {
+    if (opening != null
+        && !(change instanceof Change.Seal || change instanceof Change.Flush)
+        && !amends) {
       throw conflict("all of its rows are being replaced, by a publish or a rollback");
     }
     List<StoredObject> objects = change.objects();

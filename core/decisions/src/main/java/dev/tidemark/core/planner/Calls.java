@@ -290,7 +290,9 @@ final class Calls {
 
   private static Version version(CollectionState state, long number) {
     String name = state.spec().name();
-if (number == Call.GetVersion.SAVED) { return SavedRows.asVersion(state); }
+    if (number == Call.GetVersion.SAVED) {
+      return SavedRows.asVersion(state);
+    }
     Version version =
         state
             .retained(number)
