@@ -123,7 +123,8 @@ public final class OpaqueCompaction {
         seal -> waiting.set(waiting.indexOf(seal), compaction.amended(seal, outputs)),
         () ->
             waiting.add(
-                new Waiting.Compaction(saved.number(), saved.inputs(), outputs, saved.external())));
+                new Waiting.Compaction(
+                    saved.number(), saved.inputs(), outputs, saved.external(), 0)));
     return waiting;
   }
 

@@ -52,9 +52,11 @@ public record SavedRows(
   public static Version asVersion(CollectionState state) {
     List<Waiting> loadable =
         unserved(state).stream()
-            .takeWhile(it -> !(it instanceof Waiting.Seal seal && seal.needsConverting()))
+            .takeWhile(
+                it ->
+                    !(it instanceof Waiting.Seal seal && (seal.needsConverting() || seal.hasCut())))
             .toList();
-    return Step.from(state.current(), 0, loadable).version();
+    return Step.from(state.current(), 0, loadable).over(state.tail()).version();
   }
 
   /** The waiting changes that belong to a collection's history. */

@@ -270,18 +270,25 @@ final class Calls {
   }
 
   private void list(CollectionRuntime runtime, Call.GetVersion call, Outcome<Object> outcome) {
-    boolean ofCurrent =
-        call.version() == Call.GetVersion.CURRENT
-            || call.version() == runtime.state().served().version();
-    if (!ofCurrent) {
-      outcome.done().accept(version(runtime.state(), call.version()));
+    boolean saved = call.version() == Call.GetVersion.SAVED;
+    if (!saved
+        && call.version() != Call.GetVersion.CURRENT
+        && call.version() != runtime.state().served().version()) {
+      outcome.done().accept(requireWhole(version(runtime.state(), call.version())));
       return;
     }
     reads.whenFlushed(
         runtime,
         () -> {
           try {
-            outcome.done().accept(version(runtime.state(), runtime.state().current().number()));
+            CollectionState state = runtime.state();
+            outcome
+                .done()
+                .accept(
+                    requireWhole(
+                        saved
+                            ? SavedRows.asVersion(state)
+                            : version(state, state.current().number())));
           } catch (TidemarkException refusal) {
             outcome.refused().accept(refusal);
           }
@@ -290,9 +297,7 @@ final class Calls {
 
   private static Version version(CollectionState state, long number) {
     String name = state.spec().name();
-    if (number == Call.GetVersion.SAVED) {
-      return SavedRows.asVersion(state);
-    }
+
     Version version =
         state
             .retained(number)
@@ -304,12 +309,17 @@ final class Calls {
     if (!state.isWhole(version)) {
       throw Route.notWhole(name);
     }
+    return version;
+  }
+
+  /**
+   * A pipeline would take its segments for all earlier writes, and drop a delete that one needs.
+   */
+  private static Version requireWhole(Version version) {
     if (version.tail().hasEntries()) {
-      // A pipeline would take its segments for all earlier writes, and drop a delete that one
-      // needs.
       throw new TidemarkException(
           ErrorCode.BEHIND,
-          "small writes of " + name + " are on their way to the store; ask for current again");
+          "small writes are still on their way to the store; ask for current again");
     }
     return version;
   }
