@@ -37,6 +37,15 @@ public record TailEntry(
         + patchCharge * some.patches();
   }
 
+  /** The same for the lines of some shards. */
+  public long chargeOf(ShardSet shards) {
+    long charge = 0;
+    for (ShardLines each : lines) {
+      charge += shards.contains(each.shard()) ? chargeOf(each) : 0;
+    }
+    return charge;
+  }
+
   /** The same for all its lines. */
   public long charge() {
     long charge = 0;

@@ -347,6 +347,9 @@ public final class CoordinatorProcess implements AutoCloseable {
       if (loss.isPresent()) {
         stopAsOld(loss.get());
       } else if (!failed) {
+        if (message instanceof FromPeer.TailReport report) {
+          tracer.heard(peer, report);
+        }
         inbox.received(peer, message);
       }
     }
@@ -366,6 +369,10 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .thenCombineAsync(
                     tracer.lastMinute(),
                     (all, recent) -> type.cast(health.writes().addTo(recent.addTo(all))));
+        case Call.Append append ->
+            fence.guard(
+                call,
+                () -> tracer.appending(append, () -> inbox.call(append)).thenApply(type::cast));
         case Call.Submit submit ->
             fence.guard(
                 call,

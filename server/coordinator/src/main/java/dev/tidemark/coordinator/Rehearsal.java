@@ -14,16 +14,22 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.TailNews;
+import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.wire.Codec;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A take-over that goes nowhere: a planner on a private copy of the catalog, whose nodes do as they
@@ -37,6 +43,11 @@ final class Rehearsal implements Planner.Io {
   private final Catalog catalog;
   private final Planner planner;
   private final Queue<Runnable> replies = new ArrayDeque<>();
+  private final Map<String, Long> reports = new HashMap<>();
+
+  /** By node and collection. */
+  private final Map<List<String>, Long> feeds = new HashMap<>();
+
   private int saved;
 
   /** The planner works on a copy of {@code catalog}. */
@@ -45,14 +56,14 @@ final class Rehearsal implements Planner.Io {
     planner = new Planner(catalog, settings, this, 0);
   }
 
-  /** Returns how many seals it has saved. */
+  /** Returns how many writes it has saved. */
   int run(BooleanSupplier stop) {
     for (var node : catalog.nodes()) {
       planner.receive(node.info().id(), new FromPeer.Hello(node.info(), 1, Session.NONE, false));
     }
     for (int turn = 1; turn <= TURNS && !stop.getAsBoolean(); turn++) {
       if (turn == TURNS / 2) {
-        catalog.collections().forEach(this::sealAgain);
+        catalog.collections().forEach(this::write);
       }
       planner.advance(turn * Timing.TICK_MS, false);
       for (int left = replies.size(); left > 0; left--) {
@@ -62,28 +73,25 @@ final class Rehearsal implements Planner.Io {
     return saved;
   }
 
-  private void sealAgain(CollectionState state) {
+  private void write(CollectionState state) {
+    CollectionSpec spec = state.spec();
     var write = new Call.Write("rehearsal", 0, catalog.token());
-    state.current().rowPieces().stream()
-        .map(piece -> piece.content())
-        .filter(content -> content.loggedBytes() > 0)
-        .limit(1)
-        .map(
-            rows ->
-                Call.Submit.of(state.spec(), List.of(write), new Change.Seal(List.of(rows)), false))
-        .forEach(
-            seal ->
-                planner.call(
-                    seal,
-                    new Responder<>() {
-                      @Override
-                      public void reply(Call.Saved value) {
-                        saved++;
-                      }
+    planner.call(
+        new Call.Append(
+            spec.name(),
+            spec.id(),
+            spec.edition(),
+            write,
+            List.of(new ShardLines(0, new byte[1], 1, 0, 0, 0))),
+        new Responder<>() {
+          @Override
+          public void reply(Call.Saved value) {
+            saved++;
+          }
 
-                      @Override
-                      public void refuse(TidemarkException refusal) {}
-                    }));
+          @Override
+          public void refuse(TidemarkException refusal) {}
+        });
   }
 
   @Override
@@ -105,7 +113,12 @@ final class Rehearsal implements Planner.Io {
     var _ = Codec.of(ToPeer.class).toBytes(message);
     switch (message) {
       case ToPeer.Open open -> report(node, open.session(), -1, List.of());
-      case ToPeer.Command it -> report(node, it.session(), it.sequence(), it.assignments());
+      case ToPeer.Command it -> {
+        report(node, it.session(), it.sequence(), it.assignments());
+        List<TailProgress> tails = it.tails().stream().flatMap(news -> obeyed(node, news)).toList();
+        var report = new FromPeer.TailReport(it.session(), nextReport(node), tails);
+        replies.add(() -> planner.receive(node, report));
+      }
       default -> {}
     }
   }
@@ -114,8 +127,34 @@ final class Rehearsal implements Planner.Io {
     List<ReplicaReport> holdings = told.stream().map(Rehearsal::obeyed).toList();
     var report =
         new FromPeer.Report(
-            session, applied + 1, applied, Memory.NONE, holdings, List.of(), 0, null, false, false);
+            session,
+            nextReport(node),
+            applied,
+            Memory.NONE,
+            holdings,
+            List.of(),
+            0,
+            null,
+            false,
+            false);
     replies.add(() -> planner.receive(node, report));
+  }
+
+  private long nextReport(String node) {
+    return reports.merge(node, 1L, Long::sum) - 1;
+  }
+
+  private Stream<TailProgress> obeyed(String node, TailNews news) {
+    List<String> copy = List.of(node, news.collection());
+    if (news instanceof TailNews.Begin begin) {
+      feeds.put(copy, begin.feed());
+    }
+    long held = news instanceof TailNews.Entries entries ? entries.through() : 0;
+    return news instanceof TailNews.Promoted
+        ? Stream.empty()
+        : Stream.of(
+            new TailProgress(
+                news.collection(), feeds.getOrDefault(copy, 0L), 0, held, held, List.of()));
   }
 
   private static ReplicaReport obeyed(Assignment told) {

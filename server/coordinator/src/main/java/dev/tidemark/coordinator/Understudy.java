@@ -42,7 +42,7 @@ final class Understudy implements AutoCloseable {
     try {
       int saved = new Rehearsal(new Catalog(replica.image()), settings).run(leads);
       LOG.info(
-          "Rehearsed a take-over with {} seals in {} ms",
+          "Rehearsed a take-over with {} writes in {} ms",
           saved,
           (System.nanoTime() - start) / 1_000_000);
     } catch (RuntimeException | AssertionError e) {

@@ -101,7 +101,10 @@ public final class NodeProcess implements AutoCloseable {
 
     var writes =
         new WriteRelay(
-            wire, directory, shell.traces, new SmallWrites(shell.link, Engine.configured()));
+            wire,
+            directory,
+            shell.traces,
+            new SmallWrites(wire.id(), shell.link, Engine.configured(), shell.traces));
     var crashes = new CrashNews(wire, directory, engines);
     var isolation = new Isolation(wire, shell.link, directory);
     var local =

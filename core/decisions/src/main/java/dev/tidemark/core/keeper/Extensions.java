@@ -5,7 +5,6 @@ import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +54,12 @@ final class Extensions<S> implements SliceOwner<S> {
   private long retryAtMs = Long.MIN_VALUE;
   private long readable;
 
+  /** The longest tail that the node has for it. */
+  private volatile long held;
+
+  /** What the longest lacks of that, or -1 if it is to be counted afresh. */
+  private long unbuilt = -1;
+
   /** It can read all that the node held at this time. */
   private long caughtUpAtMs = Long.MIN_VALUE;
 
@@ -85,10 +90,11 @@ final class Extensions<S> implements SliceOwner<S> {
 
   /** Starts the next open, if one is due. */
   void advance(long nowMs) {
-    long held = tail.entries.heldFor(base);
-    serveWanted(held, nowMs);
-    PinnedSnapshot<S> longest = open.getLast();
-    long unbuilt = unbuilt(longest, held);
+    long before = held;
+    held = tail.entries.heldFor(base);
+    serveWanted(nowMs);
+    unbuilt =
+        unbuilt > 0 && held >= before ? unbuilt + charge(before, held) : unbuilt(longest(), held);
     boolean follows = base.purpose != Purpose.SUPERSEDED && held >= tail.served();
     boolean mayWait =
         unbuilt <= MAX_UNBUILT
@@ -105,7 +111,7 @@ final class Extensions<S> implements SliceOwner<S> {
     }
   }
 
-  private void serveWanted(long held, long nowMs) {
+  private void serveWanted(long nowMs) {
     while (!wanted.isEmpty() && wanted.firstKey() <= held) {
       long length = wanted.firstKey();
       if (length >= base.length && nowMs >= retryAtMs && unbuilt(below(length), length) > 0) {
@@ -123,19 +129,27 @@ final class Extensions<S> implements SliceOwner<S> {
    * for that length from now on.
    */
   private long unbuilt(PinnedSnapshot<S> from, long length) {
-    long charge = 0;
-    for (TailEntry entry : tail.entries.between(base, from.reach, length)) {
-      for (ShardLines lines : entry.lines()) {
-        charge += base.id().shards().contains(lines.shard()) ? entry.chargeOf(lines) : 0;
-      }
-      if (charge > MAX_UNBUILT) {
-        break;
-      }
-    }
+    long charge = charge(from.reach, length);
     if (charge == 0 && length > from.reach) {
       from.reach = length;
     }
     return charge;
+  }
+
+  private long charge(long after, long through) {
+    long charge = 0;
+    for (TailEntry entry : tail.entries.between(base, after, through)) {
+      charge += entry.chargeOf(base.id().shards());
+      if (charge > MAX_UNBUILT) {
+        break;
+      }
+    }
+    return charge;
+  }
+
+  /** Whether only its own work is between the node and a length. Any thread may call it. */
+  boolean holds(long length) {
+    return held >= length;
   }
 
   private PinnedSnapshot<S> below(long length) {
@@ -229,6 +243,7 @@ final class Extensions<S> implements SliceOwner<S> {
 
   private void endOpen(PinnedSnapshot<S> extension) {
     extension.endOpen();
+    unbuilt = -1;
     opening = null;
     tail.wake();
   }
@@ -256,6 +271,7 @@ final class Extensions<S> implements SliceOwner<S> {
     open.forEach(each -> each.reach = Math.min(each.reach, kept));
     readable = Math.min(readable, kept);
     retryAtMs = Long.MIN_VALUE;
+    unbuilt = -1;
     reported = -1;
     if (opening != null && opening.reach > length) {
       opening.dropped = true;

@@ -233,10 +233,10 @@ final class LocalCollection<S> {
     }
   }
 
-  /** Whether only its own work is between it and these views at this length. */
+  /** See {@link Extensions#holds}. */
   boolean holds(SliceId views, long length) {
     PinnedSnapshot<S> base = find(views);
-    return base != null && tail.entries.heldFor(base) >= length;
+    return base != null && base.extensions().holds(length);
   }
 
   void receive(TailNews news) {

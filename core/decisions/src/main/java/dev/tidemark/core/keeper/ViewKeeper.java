@@ -485,23 +485,20 @@ public final class ViewKeeper<S> {
   /**
    * Whether {@link #acquire} may soon succeed. If so, {@code then} is run on the keeper's thread
    * once that is known.
-   *
-   * @param onlyBuilds is run before it if the node has all that it needs, and waits for nobody
    */
-  public boolean awaitOpen(
-      String collection, List<SliceId> views, long length, Runnable onlyBuilds, Runnable then) {
+  public boolean awaitOpen(String collection, List<SliceId> views, long length, Runnable then) {
     LocalCollection<S> local = published.get(collection);
     if (local == null || !views.stream().allMatch(local::mayOpen)) {
       return false;
     }
-    io.post(
-        () -> {
-          if (views.stream().allMatch(each -> local.holds(each, length))) {
-            onlyBuilds.run();
-          }
-          whenOpen(local, views, length, then);
-        });
+    io.post(() -> whenOpen(local, views, length, then));
     return true;
+  }
+
+  /** Whether it has all that it needs to open these views at a length, and waits for nobody. */
+  public boolean holds(String collection, List<SliceId> views, long length) {
+    LocalCollection<S> local = published.get(collection);
+    return local != null && views.stream().allMatch(each -> local.holds(each, length));
   }
 
   private void whenOpen(LocalCollection<S> local, List<SliceId> views, long length, Runnable then) {

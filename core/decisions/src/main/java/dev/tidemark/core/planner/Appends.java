@@ -58,7 +58,7 @@ record Appends(PlannerState planner, Tails tails) {
     var entry =
         new TailEntry(0, 0, 0, patches ? runtime.footprint().patchCharge() : 0, call.lines());
     requireRoomInLog(runtime, entry.heapBytes(), onlyDeletes);
-    if (!runtime.gate().tryAdmit(entry)) {
+    if (!runtime.gate().admit(call.write().key(), entry, onlyDeletes)) {
       throw sealInstead();
     }
     runtime.replicas().record(CallRules.appended(spec, call, entry.patchCharge()));

@@ -99,14 +99,13 @@ class CatchUpTest {
     follower.serve(version(1, "a"));
     follower.assign(version(2, "a", "b"), null);
     List<SliceId> views = List.of(Script.slice(2));
-    assertThat(follower.keeper.awaitOpen("shop", views, 0, () -> {}, () -> woken.add("loading")))
-        .isFalse();
+    assertThat(follower.keeper.awaitOpen("shop", views, 0, () -> woken.add("loading"))).isFalse();
 
     follower.loaded("b");
     follower.pass(Timing.HEARTBEAT_MS);
     assertThat(follower.holding().unready()).isEqualTo(views);
     Runnable search = () -> woken.add(follower.search(2).opened());
-    assertThat(follower.keeper.awaitOpen("shop", views, 0, () -> {}, search)).isTrue();
+    assertThat(follower.keeper.awaitOpen("shop", views, 0, search)).isTrue();
     follower.settle();
     assertThat(woken).isEmpty();
     follower.opened();

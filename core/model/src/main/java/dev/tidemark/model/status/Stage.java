@@ -20,7 +20,7 @@ public enum Stage {
   /** The worker waits for a thread, and for room to build in. */
   @JsonProperty("wait")
   WAIT,
-  /** The worker asks the catalog whether and how to build. */
+  /** The worker or node asks the catalog whether and how to build. */
   @JsonProperty("rules")
   RULES,
   @JsonProperty("parse")
@@ -61,7 +61,7 @@ public enum Stage {
       case NETWORK -> "the way to that process, or a pause in it";
       case WAIT -> "waiting for room to build in";
       case RULES, QUEUE -> "waiting for the leading coordinator";
-      case PARSE, BUILD -> "the worker's CPU";
+      case PARSE, BUILD -> "that process's CPU";
       case UPLOAD -> "writing to the object store";
       case COMMIT -> "waiting for the coordinators' log, or for an election";
       case BEHIND -> "an earlier write was still loading";

@@ -5,12 +5,16 @@ import dev.tidemark.model.status.Stage;
 import dev.tidemark.wire.TraceNotes;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lays one seal's stages end to end. From its arrival at the planner on, each ends at a time of
  * this process's clock, so they add up whatever the other processes say.
  */
 final class CriticalPath {
+  /** A turn's command and its batch are noted within this long of each other. */
+  private static final long SAME_TURN_MICROS = 1_000;
+
   private final Timeline timeline;
   private final Seal seal;
   private final String self;
@@ -69,6 +73,44 @@ final class CriticalPath {
   }
 
   private void toEntries(boolean served) {
+    Round own = seal.inTail ? awaitLength() : awaitVersion();
+    if (own != null) {
+      promote(own, served);
+    }
+  }
+
+  /** An entry is sent once it is committed, and the writes before it are in service. */
+  private @Nullable Round awaitLength() {
+    Round own = timeline.lengths.of(seal.change);
+    long askedAt = own == null ? now : own.askedAt;
+    if (seal.saved != null) {
+      until(Math.min(askedAt, seal.saved.fullSince()), Stage.QUEUE, self);
+    }
+    until(Math.min(askedAt, seal.answeredAt), Stage.COMMIT, self);
+    awaitPromotion(timeline.lengths.before(seal.change), askedAt);
+    timeline.rounds.reversed().values().stream()
+        .filter(base -> base.through < seal.change && base.askedAt < askedAt)
+        .findFirst()
+        .filter(
+            base ->
+                own == null
+                    || (base.promotion != null
+                        && base.promotion.fullSince() <= askedAt + SAME_TURN_MICROS))
+        .ifPresent(base -> awaitPromotion(base, askedAt));
+    until(askedAt, Stage.QUEUE, self);
+    return own;
+  }
+
+  private void awaitPromotion(@Nullable Round earlier, long latest) {
+    if (earlier != null) {
+      until(
+          Math.min(latest, earlier.promotion == null ? now : earlier.promotion.at()),
+          Stage.BEHIND,
+          earlier.straggler().orElse(self));
+    }
+  }
+
+  private @Nullable Round awaitVersion() {
     var earlier = new ArrayList<Round>();
     Round own = null;
     for (Round round : timeline.rounds.values()) {
@@ -80,9 +122,10 @@ final class CriticalPath {
     }
     long askedAt = own == null ? now : own.slowest == null ? own.askedAt : own.slowest.askedAt();
     awaitTurn(earlier, askedAt);
-    if (own == null) {
-      return;
-    }
+    return own;
+  }
+
+  private void promote(Round own, boolean served) {
     load(own);
     if (own.promotion == null) {
       return;

@@ -3,7 +3,7 @@ package dev.tidemark.coordinator.trace;
 import dev.tidemark.wire.TraceNotes;
 import org.jspecify.annotations.Nullable;
 
-/** A saved seal whose trace is not complete. */
+/** A saved seal or tail entry whose trace is not complete. */
 final class Seal {
   /**
    * An entry has come to serve it, or has stopped being an entry.
@@ -16,6 +16,7 @@ final class Seal {
   record Staging(String node, long at) {}
 
   final long change;
+  final boolean inTail;
   final long arrivedAt;
   final long answeredAt;
 
@@ -32,7 +33,8 @@ final class Seal {
   /** The latest so far. */
   @Nullable Admission admission;
 
-  Seal(long change, long arrivedAt, long answeredAt, @Nullable Append saved) {
+  Seal(long change, boolean inTail, long arrivedAt, long answeredAt, @Nullable Append saved) {
+    this.inTail = inTail;
     this.change = change;
     this.arrivedAt = arrivedAt;
     this.answeredAt = answeredAt;

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.trace;
 
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.Served;
 import dev.tidemark.wire.TraceNotes;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +26,8 @@ final class Timeline {
   /** The seals that an entry serves, and the offer that it has yet to acknowledge. */
   private static final class Entry {
     long through;
-    @Nullable VersionDelta offered;
+    long base;
+    @Nullable Served offered;
     long offeredAt;
   }
 
@@ -37,6 +39,7 @@ final class Timeline {
   /** By version. */
   final NavigableMap<Long, Round> rounds = new TreeMap<>();
 
+  final Lengths lengths = new Lengths();
   private final Map<String, Entry> entries = new HashMap<>();
 
   /** A seal is staged before its number is answered. */
@@ -84,14 +87,18 @@ final class Timeline {
       left(node, at);
       return;
     }
+    Served served =
+        Objects.requireNonNullElse(
+            assignment.served(), new Served(now.number(), now.number(), now.through(), 0));
     Entry entry = entries.get(node);
     if (entry == null) {
       entry = new Entry();
-      entry.through = assignment.offer() == null ? now.through() : 0;
+      entry.through = assignment.offer() == null ? served.through() : 0;
+      entry.base = now.number();
       entries.put(node, entry);
     }
     if (assignment.offer() != null) {
-      entry.offered = now;
+      entry.offered = served;
       entry.offeredAt = at;
     }
   }
@@ -116,19 +123,33 @@ final class Timeline {
 
   void admitted(String node, TraceNotes.Admitted took, long at, Hops hops) {
     Entry entry = entries.get(node);
-    VersionDelta offered = entry == null ? null : entry.offered;
-    if (entry != null && offered != null && offered.number() == took.version()) {
+    Served offered = entry == null ? null : entry.offered;
+    if (entry != null && offered != null && offered.base() == took.version()) {
       long network = hops.oneWay(node, at - entry.offeredAt - took.until() - took.since());
       var admission =
           new Seal.Admission(
               node, entry.offeredAt, network, entry.offeredAt + network + took.until());
-      seals
-          .subMap(entry.through, false, Math.max(entry.through, offered.through()), true)
-          .values()
-          .forEach(seal -> seal.admitted(admission));
-      entry.through = offered.through();
+      admit(entry, offered, admission);
       entry.offered = null;
     }
+  }
+
+  /** An entry takes a longer tail only on the base that it has. */
+  void lengthened(Served served, Seal.Admission admission) {
+    Entry entry = entries.get(admission.node());
+    if (entry != null && entry.base == served.base()) {
+      admit(entry, served, admission);
+    }
+  }
+
+  private void admit(Entry entry, Served served, Seal.Admission admission) {
+    long through = Math.max(entry.through, served.through());
+    seals
+        .subMap(entry.through, false, through, true)
+        .values()
+        .forEach(seal -> seal.admitted(admission));
+    entry.through = through;
+    entry.base = served.base();
   }
 
   /** A node has stopped being an entry. The seals that it lacked have waited for it until now. */
@@ -156,6 +177,7 @@ final class Timeline {
 
   /** Forgets the versions that no trace needs any more, and says whether any is left to forget. */
   boolean trim(long now) {
+    lengths.forgetThrough(seals.isEmpty() ? servedThrough() : seals.firstKey() - 1);
     long needed = (seals.isEmpty() ? now : seals.firstEntry().getValue().arrivedAt) - KEPT_MICROS;
     while (!rounds.isEmpty()
         && (rounds.size() > MAX_ROUNDS

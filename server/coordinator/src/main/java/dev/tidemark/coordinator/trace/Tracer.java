@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.trace;
 
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
@@ -63,16 +64,29 @@ public final class Tracer implements AutoCloseable {
   /** Follows a call from its arrival, which is now. */
   public CompletableFuture<Call.Saved> submitted(
       Call.Submit call, Supplier<CompletableFuture<Call.Saved>> planner) {
-    if (!(call.change() instanceof Change.Seal)) {
-      return planner.get();
-    }
+    return call.change() instanceof Change.Seal seal
+        ? follow(call.collection(), seal.segments(), false, planner)
+        : planner.get();
+  }
+
+  /** The same for a small write. */
+  public CompletableFuture<Call.Saved> appending(
+      Call.Append call, Supplier<CompletableFuture<Call.Saved>> planner) {
+    return follow(call.collection(), call.lines(), true, planner);
+  }
+
+  private CompletableFuture<Call.Saved> follow(
+      String collection,
+      List<?> rows,
+      boolean inTail,
+      Supplier<CompletableFuture<Call.Saved>> planner) {
     long arrivedAt = TraceNotes.nowMicros();
     return planner
         .get()
         .thenApply(
             saved -> {
               long at = TraceNotes.nowMicros();
-              note(() -> traces.saved(call, saved.change(), arrivedAt, at));
+              note(() -> traces.saved(collection, rows, inTail, saved.change(), arrivedAt, at));
               return saved;
             });
   }
@@ -85,6 +99,11 @@ public final class Tracer implements AutoCloseable {
   public void heard(String node, TraceNotes notes) {
     long at = TraceNotes.nowMicros();
     note(() -> traces.heard(node, notes, at));
+  }
+
+  public void heard(String node, FromPeer.TailReport report) {
+    long at = TraceNotes.nowMicros();
+    note(() -> traces.heard(node, report, at));
   }
 
   /** An event with no room is dropped, which spoils a few traces and delays no seal. */

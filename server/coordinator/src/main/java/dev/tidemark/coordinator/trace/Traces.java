@@ -4,10 +4,13 @@ import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.protocol.Assignment;
-import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.TailNews;
+import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Served;
 import dev.tidemark.wire.TraceNotes;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,7 +39,12 @@ final class Traces {
   private static final class Node {
     final Set<Timeline> timelines = new HashSet<>();
     long toldAt;
+
+    /** The commands that put lengths in service, until it says that it has obeyed them. */
+    final Deque<Announced> announced = new ArrayDeque<>();
   }
+
+  private record Announced(long command, long at, Timeline timeline, Served served) {}
 
   final Archive archive = new Archive();
 
@@ -49,8 +57,8 @@ final class Traces {
 
   private final Map<String, Node> nodes = new HashMap<>();
 
-  /** The batch of each seal that is saved, until its call is answered. */
-  private final IdentityHashMap<Change, Append> unanswered = new IdentityHashMap<>();
+  /** The batch of each write, by its very list of segments or lines, until its call is answered. */
+  private final IdentityHashMap<List<?>, Append> unanswered = new IdentityHashMap<>();
 
   /** The last batches, as many as can be in flight at once. */
   private final Deque<Append> appends = new ArrayDeque<>();
@@ -71,8 +79,12 @@ final class Traces {
         Stream.of(timelines, nodes, unanswered).forEach(Map::clear);
         active.clear();
       } else if (record instanceof CatalogRecord.Saved saved
-          && saved.change() instanceof Change.Seal) {
-        unanswered.put(saved.change(), append);
+          && saved.change() instanceof Change.Seal seal) {
+        unanswered.put(seal.segments(), append);
+      } else if (record instanceof CatalogRecord.Appended write) {
+        unanswered.put(write.lines(), append);
+      } else if (record instanceof CatalogRecord.TailPromoted promoted) {
+        timeline(promoted.collection()).lengths.promoted(promoted.length(), append);
       } else if (record instanceof CatalogRecord.Promoted promoted) {
         timeline(promoted.collection()).promoted(append);
       } else if (record instanceof CatalogRecord.Dropped dropped) {
@@ -92,9 +104,15 @@ final class Traces {
     return appends.removeFirst().committedAt(at) > lastAt ? lastAt : at;
   }
 
-  void saved(Call.Submit call, long change, long arrivedAt, long answeredAt) {
-    timeline(call.collection())
-        .saved(new Seal(change, arrivedAt, answeredAt, unanswered.remove(call.change())));
+  void saved(
+      String collection,
+      List<?> rows,
+      boolean inTail,
+      long change,
+      long arrivedAt,
+      long answeredAt) {
+    timeline(collection)
+        .saved(new Seal(change, inTail, arrivedAt, answeredAt, unanswered.remove(rows)));
   }
 
   void sent(String peer, ToPeer message, long at) {
@@ -115,11 +133,40 @@ final class Traces {
         node.timelines.add(timeline);
         timeline.told(peer, assignment, at);
       }
+      for (TailNews news : command.tails()) {
+        if (news instanceof TailNews.Entries entries) {
+          timeline(news.collection()).lengths.sent(peer, entries.through(), at);
+        } else if (news instanceof TailNews.Promoted promoted) {
+          Timeline timeline = timeline(news.collection());
+          timeline.lengths.announced(promoted.served().length(), at);
+          node.announced.add(new Announced(command.sequence(), at, timeline, promoted.served()));
+        }
+      }
     }
   }
 
   private static void leave(String id, Node node) {
     node.timelines.forEach(timeline -> timeline.left(id, node.toldAt));
+  }
+
+  void heard(String node, FromPeer.TailReport report, long at) {
+    for (TailProgress progress : report.tails()) {
+      find(progress.collection()).ifPresent(its -> its.lengths.readable(node, progress, at));
+    }
+  }
+
+  private void obeyed(String node, TraceNotes.Obeyed took, long at) {
+    Node told = nodes.get(node);
+    while (told != null
+        && !told.announced.isEmpty()
+        && told.announced.getFirst().command() <= took.command()) {
+      Announced sent = told.announced.removeFirst();
+      long network = hops.oneWay(node, at - sent.at() - took.until() - took.since());
+      sent.timeline()
+          .lengthened(
+              sent.served(),
+              new Seal.Admission(node, sent.at(), network, sent.at() + network + took.until()));
+    }
   }
 
   void heard(String node, TraceNotes notes, long at) {
@@ -130,6 +177,7 @@ final class Traces {
       find(admitted.collection())
           .ifPresent(timeline -> timeline.admitted(node, admitted, at, hops));
     }
+    notes.obeyed().forEach(took -> obeyed(node, took, at));
     for (TraceNotes.Relayed write : notes.relayed()) {
       Seal seal = find(write.collection()).map(its -> its.seals.get(write.change())).orElse(null);
       if (seal != null && seal.relayed == null) {

@@ -67,7 +67,8 @@ class TracesTest {
   @Test
   void aSealThatWaitsForMemorySaysSoBeforeItIsServed() {
     append(1_001, 1_004, saved());
-    traces.saved(submit, 1, 1_000_000, 1_004_000);
+    traces.saved(
+        "shop", ((Change.Seal) submit.change()).segments(), false, 1, 1_000_000, 1_004_000);
     ChangeTrace soFar = traces.waiting(9_001_000).findAny().orElseThrow().trace();
     assertFalse(soFar.served());
     assertEquals("queue c1 1, room c1 8000", text(soFar));
@@ -100,7 +101,8 @@ class TracesTest {
     Version before = version(2, 0);
     NODES.forEach(node -> tell(node, 10, FIRST, before, false));
     append(9_001, 9_004, saved());
-    traces.saved(submit, 1, 9_000_000, 9_004_000);
+    traces.saved(
+        "shop", ((Change.Seal) submit.change()).segments(), false, 1, 9_000_000, 9_004_000);
     loaded("n1", 20_000);
     append(20_001, 20_004, new CatalogRecord.Promoted("shop"));
     NODES.forEach(node -> tell(node, 20_004, before, version(3, 1), true));
@@ -128,16 +130,24 @@ class TracesTest {
   private void save(long at) {
     NODES.forEach(node -> tell(node, at, FIRST, SECOND, false));
     append(at, at + 3, saved());
-    traces.saved(submit, 1, (at - 1) * 1_000, (at + 3) * 1_000);
+    traces.saved(
+        "shop",
+        ((Change.Seal) submit.change()).segments(),
+        false,
+        1,
+        (at - 1) * 1_000,
+        (at + 3) * 1_000);
     var worker =
         new TraceNotes.Held("w1", List.of(new TraceNotes.Lap(Stage.UPLOAD, 500_000)), 6_000);
     var write = new TraceNotes.Relayed("shop", 1, 80, 1_000, 0, 508_000, worker);
-    traces.heard("n1", new TraceNotes(List.of(write), List.of(), List.of()), (at + 6) * 1_000);
+    traces.heard(
+        "n1", new TraceNotes(List.of(write), List.of(), List.of(), List.of()), (at + 6) * 1_000);
   }
 
   private void loaded(String node, long at) {
     var loaded = new TraceNotes.Loaded("shop", 2, 2_000, 1_000);
-    traces.heard(node, new TraceNotes(List.of(), List.of(loaded), List.of()), at * 1_000);
+    traces.heard(
+        node, new TraceNotes(List.of(), List.of(loaded), List.of(), List.of()), at * 1_000);
   }
 
   private void promote(long at) {
@@ -147,7 +157,8 @@ class TracesTest {
 
   private void admitted(String node, long at, long since) {
     var admitted = new TraceNotes.Admitted("shop", 2, 1_000, since * 1_000);
-    traces.heard(node, new TraceNotes(List.of(), List.of(), List.of(admitted)), at * 1_000);
+    traces.heard(
+        node, new TraceNotes(List.of(), List.of(), List.of(admitted), List.of()), at * 1_000);
   }
 
   private void append(long at, long committedAt, CatalogRecord record) {

@@ -8,9 +8,11 @@ import dev.tidemark.engine.TailRows;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.Stage;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.Outcomes;
+import dev.tidemark.wire.TraceNotes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,8 +31,12 @@ public final class SmallWrites {
   private final TailWriter writer = new TailWriter();
   private final CoordinatorLink link;
   private final Engine engine;
+  private final String self;
+  private final TraceNotebook traces;
 
-  public SmallWrites(CoordinatorLink link, Engine engine) {
+  public SmallWrites(String self, CoordinatorLink link, Engine engine, TraceNotebook traces) {
+    this.self = self;
+    this.traces = traces;
     this.link = link;
     this.engine = engine;
   }
@@ -44,21 +50,42 @@ public final class SmallWrites {
     writer.append(
         new Call.Admit(collection, identity, rows.body().length),
         steps,
-        new Outcome<>(steps.result::complete, steps.result::completeExceptionally));
+        new Outcome<>(
+            saved -> {
+              traces.relayed(steps.note(collection, saved, rows.receiveMicros()));
+              steps.result.complete(saved);
+            },
+            steps.result::completeExceptionally));
     return steps.result;
   }
 
   private final class Steps implements TailWriter.Io {
     final CompletableFuture<Call.Saved> result = new CompletableFuture<>();
     private final byte[] body;
+    private final long beganAt = TraceNotes.nowMicros();
+    private long knownAt = beganAt;
+    private long calledAt = beganAt;
 
     Steps(byte[] body) {
       this.body = body;
     }
 
+    TraceNotes.Relayed note(String collection, Call.Saved saved, long receiveMicros) {
+      var held =
+          new TraceNotes.Held(
+              self,
+              List.of(
+                  new TraceNotes.Lap(Stage.RULES, knownAt - beganAt),
+                  new TraceNotes.Lap(Stage.PARSE, calledAt - knownAt)),
+              TraceNotes.nowMicros() - calledAt);
+      return new TraceNotes.Relayed(
+          collection, saved.change(), body.length, receiveMicros, 0, held.total(), held);
+    }
+
     @Override
     public <R> void call(Call<R> call, Outcome<R> outcome) {
       if (!result.isDone()) {
+        calledAt = TraceNotes.nowMicros();
         CompletableFuture<R> reply = link.call(call, TIMEOUT_MS);
         var _ =
             result.whenComplete(
@@ -73,6 +100,7 @@ public final class SmallWrites {
 
     @Override
     public void check(CollectionSpec spec, Outcome<List<ShardLines>> outcome) {
+      knownAt = TraceNotes.nowMicros();
       Supplier<List<ShardLines>> check = () -> TailRows.check(engine, spec, body);
       Outcomes.report(
           () ->

@@ -4,11 +4,13 @@ import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.protocol.VersionDelta;
 import dev.tidemark.wire.TraceNotes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -33,11 +35,14 @@ public final class TraceNotebook {
     }
   }
 
-  private record Offer(long version, long readAt, long takenAt) {}
+  private record Offer(long number, long readAt, long takenAt) {}
 
   private final BlockingQueue<TraceNotes.Relayed> relayed = new LinkedBlockingQueue<>(MAX_RELAYED);
   private final Map<String, Next> nexts = new HashMap<>();
   private final Map<String, Offer> offers = new HashMap<>();
+
+  /** By the numbers of the commands that put lengths in service. */
+  private final List<Offer> lengths = new ArrayList<>();
 
   void relayed(TraceNotes.Relayed write) {
     var _ = relayed.offer(write);
@@ -46,6 +51,12 @@ public final class TraceNotebook {
   /** The keeper has just taken in a command that was read at {@code readAt}. */
   public void obeyed(ToPeer.Command command, long readAt) {
     command.released().forEach(nexts::remove);
+    if (command.sequence() == 0) {
+      lengths.clear();
+    }
+    if (command.tails().stream().anyMatch(TailNews.Promoted.class::isInstance)) {
+      lengths.add(new Offer(command.sequence(), readAt, TraceNotes.nowMicros()));
+    }
     for (Assignment assignment : command.assignments()) {
       VersionDelta next = assignment.next();
       if (next == null) {
@@ -87,10 +98,18 @@ public final class TraceNotebook {
                 now - next.openingAt));
       }
     }
-    if (loaded.isEmpty() && offers.isEmpty() && relayed.isEmpty()) {
+    if (loaded.isEmpty() && offers.isEmpty() && relayed.isEmpty() && lengths.isEmpty()) {
       return Optional.empty();
     }
-    var notes = new TraceNotes(new ArrayList<>(), loaded, new ArrayList<>());
+    List<TraceNotes.Obeyed> obeyed =
+        lengths.stream()
+            .map(
+                each ->
+                    new TraceNotes.Obeyed(
+                        each.number(), each.takenAt() - each.readAt(), now - each.takenAt()))
+            .toList();
+    lengths.clear();
+    var notes = new TraceNotes(new ArrayList<>(), loaded, new ArrayList<>(), obeyed);
     relayed.drainTo(notes.relayed());
     offers.forEach(
         (collection, offer) ->
@@ -99,7 +118,7 @@ public final class TraceNotebook {
                 .add(
                     new TraceNotes.Admitted(
                         collection,
-                        offer.version(),
+                        offer.number(),
                         offer.takenAt() - offer.readAt(),
                         now - offer.takenAt())));
     offers.clear();

@@ -182,24 +182,20 @@ public final class ShardServer implements Turns.Cores {
   private CompletableFuture<List<Part<ShardResult>>> searchOnceOpen(
       Ask ask, List<SliceId> views, TidemarkException notHeld) {
     var opened = new CompletableFuture<Boolean>();
-    var onlyBuilds = new CompletableFuture<Boolean>();
-    if (!keeper.awaitOpen(
-        ask.collection(),
-        views,
-        ask.length(),
-        () -> onlyBuilds.complete(true),
-        () -> opened.complete(true))) {
+
+    if (!keeper.awaitOpen(ask.collection(), views, ask.length(), () -> opened.complete(true))) {
+
       return CompletableFuture.failedFuture(notHeld);
     }
-    var _ =
-        onlyBuilds
-            .completeOnTimeout(false, HOLD_MS, TimeUnit.MILLISECONDS)
-            .thenAccept(
-                sure -> {
-                  if (!sure) {
-                    opened.complete(false);
-                  }
-                });
+    if (!keeper.holds(ask.collection(), views, ask.length())) {
+      CompletableFuture.delayedExecutor(HOLD_MS, TimeUnit.MILLISECONDS)
+          .execute(
+              () -> {
+                if (!keeper.holds(ask.collection(), views, ask.length())) {
+                  opened.complete(false);
+                }
+              });
+    }
     return opened
         .thenApply(_ -> keeper.acquire(ask.collection(), views, ask.length()))
         .thenComposeAsync(slices -> searchHeld(ask, views, slices))

@@ -8,7 +8,8 @@ import java.util.List;
  * go to the leading coordinator just ahead of the node's report, so that they arrive when it does.
  * Times are in microseconds.
  */
-public record TraceNotes(List<Relayed> relayed, List<Loaded> loaded, List<Admitted> admitted) {
+public record TraceNotes(
+    List<Relayed> relayed, List<Loaded> loaded, List<Admitted> admitted, List<Obeyed> obeyed) {
   public static final Topic<TraceNotes> TOPIC = Topic.of(9, TraceNotes.class);
 
   /**
@@ -27,7 +28,7 @@ public record TraceNotes(List<Relayed> relayed, List<Loaded> loaded, List<Admitt
       Held worker) {}
 
   /**
-   * What a worker did with a write.
+   * What a worker did with a write, or the node itself with a small one.
    *
    * @param laps in order, up to its last call to the catalog
    * @param submit that call's round trip
@@ -45,6 +46,9 @@ public record TraceNotes(List<Relayed> relayed, List<Loaded> loaded, List<Admitt
 
   /** An offer that was taken {@code until} after its command was read, and {@code since} ago. */
   public record Admitted(String collection, long version, long until, long since) {}
+
+  /** The same for a command that put lengths of tails in service. */
+  public record Obeyed(long command, long until, long since) {}
 
   /** The clock of all traces. Only differences within one process mean anything. */
   public static long nowMicros() {

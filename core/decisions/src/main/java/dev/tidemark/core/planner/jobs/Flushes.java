@@ -36,7 +36,7 @@ import java.util.Optional;
  *   <li>they take more than their share of the coordinators' or a node's room;
  *   <li>something waits for them as segments: a compaction, a draft, a listing or a later seal;
  *   <li>their writers have paused, and they are enough of the collection to matter to its waste and
- *       its summary.
+ *       its summary. On a full node any are.
  * </ul>
  *
  * Entries that cannot be put in service become a seal, which can wait for room, say what it lacks,
@@ -174,7 +174,6 @@ public final class Flushes {
         || first
             <= Math.max(wanted, Math.max(state.counters().rewrite(), state.current().through()))
         || !planner.catalog().draftsOf(collection.name()).isEmpty()
-        || compaction.lacksRoom()
         || (quietMs >= Math.clamp(newestAt - oldestAt, LEAST_PAUSE_MS, LONGEST_PAUSE_MS)
             && matters());
   }
@@ -206,12 +205,15 @@ public final class Flushes {
   }
 
   private boolean matters() {
+    if (collection.state().tail().entries().isEmpty()) {
+      return false;
+    }
     long rows = collection.state().tail().all().rows() * SHARE_THAT_MATTERS;
     for (Iterator<Piece> pieces = collection.state().current().pieces().iterator();
         rows > 0 && pieces.hasNext(); ) {
       rows -= pieces.next().content().rowCount();
     }
-    return rows > 0;
+    return rows > 0 || compaction.lacksRoom();
   }
 
   /** Whether a flush is due, or will be once the writers pause. */

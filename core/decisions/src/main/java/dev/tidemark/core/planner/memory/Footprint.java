@@ -136,7 +136,7 @@ public final class Footprint {
   /** The same from a state alone, which reads all its segments. It is for advisers. */
   public static long saved(CollectionState state, ShardSet shards) {
     long newest = charge(state.newest(), state.shardsIn(state.newest(), shards));
-    long tail = state.opening() == null ? TailCharge.of(state.tail(), shards) : 0;
+    long tail = state.opening() == null ? TailCharge.of(state, shards) : 0;
     return newest + added(state, state.sealsBehindNext(), shards, newest) + tail;
   }
 

@@ -3,26 +3,51 @@ package dev.tidemark.core.planner.memory;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.planner.state.Share;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntry;
+import java.util.List;
+import java.util.Optional;
 
 /**
- * Charges a small write to its nodes, if all of them have ample room at this very moment. It then
- * needs no reservation, no eviction and no pass. Any other write is built as a seal, whose exact
- * size {@link WriteAdmission} weighs. So no estimate decides whether a full node takes a write.
+ * Charges a small write to its nodes by an estimate. If all of them have ample room at this very
+ * moment, that needs no reservation, no eviction and no pass. Otherwise {@link WriteAdmission}
+ * decides: by the estimate if the write is too small for its error to matter, and else once a
+ * worker has built it as a seal.
  */
 public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
   /** Text whose words all differ can take this many times its estimate. */
   public static final int WORST_CASE = 3;
 
-  /** Says whether it did. */
+  /** So many writes at their worst fit between two of a ledger's lines. */
+  private static final int SLIGHT_PER_STEP = 16;
+
+  /** The segment that an entry counts as, if it is slight on each of its nodes. */
+  public Optional<Content> asSegment(TailEntry entry) {
+    for (ReplicaState replica : collection.replicas()) {
+      long doubtful =
+          SLIGHT_PER_STEP * entry.charge() + footprint.tail().unmeasured(replica.placedShards());
+      if (WORST_CASE * doubtful > ledgers.of(replica.node()).step()) {
+        return Optional.empty();
+      }
+    }
+    ShardSet shards = ShardSet.EMPTY;
+    for (ShardLines lines : entry.lines()) {
+      shards = shards.union(ShardSet.of(lines.shard()));
+    }
+    var object = new StoredObject("", 0, entry.heapBytes(), 0, null, entry.charge());
+    return Optional.of(new Content(shards, entry.rows(), 0, object, List.of()));
+  }
+
+  /** Charges an entry if its nodes have ample room, and says whether they had. */
   public boolean tryAdmit(TailEntry entry) {
     ShardSet covered = ShardSet.EMPTY;
     for (ReplicaState replica : collection.replicas()) {
       ShardSet shards = replica.placedShards();
       covered = covered.union(shards);
-      long charge = chargeOf(entry, shards);
+      long charge = entry.chargeOf(shards);
       if (charge > 0
           && WriteAdmission.counts(replica.node())
           && WORST_CASE * charge + (WORST_CASE - 1) * footprint.tail().unmeasured(shards)
@@ -34,21 +59,13 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
       return false;
     }
     for (ReplicaState replica : collection.replicas()) {
-      long loaded = chargeOf(entry, replica.activeShards());
+      long loaded = entry.chargeOf(replica.activeShards());
       boolean optional = replica.share().optional() > 0;
-      long kept = optional ? 0 : chargeOf(entry, replica.placedShards());
+      long kept = optional ? 0 : entry.chargeOf(replica.placedShards());
       ledgers
           .of(replica.node())
           .add(replica, new Share(loaded, 0, loaded, optional ? loaded : 0, kept, 0, 0, 0));
     }
     return true;
-  }
-
-  private static long chargeOf(TailEntry entry, ShardSet shards) {
-    long charge = 0;
-    for (ShardLines lines : entry.lines()) {
-      charge += shards.contains(lines.shard()) ? entry.chargeOf(lines) : 0;
-    }
-    return charge;
   }
 }

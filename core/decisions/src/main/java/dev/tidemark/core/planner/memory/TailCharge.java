@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Tail;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.TailProgress;
@@ -38,14 +39,13 @@ public final class TailCharge {
     return (long) (tail.measuredRatio() * sum(measured, shards)) + sum(unmeasured, shards);
   }
 
-  /** The same from a tail alone, which reads all its entries. It is for advisers. */
-  static long of(Tail tail, ShardSet shards) {
-    double charge = 0;
-    for (TailEntry entry : TailEntry.cutTo(shards, tail.entries())) {
-      charge +=
-          entry.charge() * (entry.change() <= tail.measuredThrough() ? tail.measuredRatio() : 1);
-    }
-    return (long) charge;
+  /** About the same from a state alone, if its shards are alike. It is for advisers. */
+  static long of(CollectionState state, ShardSet shards) {
+    Tail tail = state.tail();
+    long estimated =
+        tail.all().after(tail.measuredThrough()).stream().mapToLong(TailEntry::charge).sum();
+    long all = (long) (tail.measuredRatio() * (tail.all().charge() - estimated)) + estimated;
+    return all * shards.size() / state.spec().shards();
   }
 
   /** The part of the charge that is only an estimate. */
@@ -66,9 +66,8 @@ public final class TailCharge {
       return false;
     }
     long more = 0;
-    for (TailEntry entry :
-        TailEntry.cutTo(shards, tail.all().between(tail.measuredThrough(), built.reach()))) {
-      more += entry.charge();
+    for (TailEntry entry : tail.all().between(tail.measuredThrough(), built.reach())) {
+      more += entry.chargeOf(shards);
     }
     long before = sum(measured, shards);
     long error = built.bytes() - (long) (tail.measuredRatio() * before) - more;

@@ -200,6 +200,17 @@ public record CollectionRuntime(
                         .isPresent());
   }
 
+  /** One part tells it from all others, and sets of them are on the way of every write. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof CollectionRuntime that && replicas.equals(that.replicas);
+  }
+
+  @Override
+  public int hashCode() {
+    return replicas.hashCode();
+  }
+
   public String name() {
     return replicas.name();
   }

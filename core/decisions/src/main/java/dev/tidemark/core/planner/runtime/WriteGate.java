@@ -84,19 +84,22 @@ public final class WriteGate {
   }
 
   /**
-   * Charges a new tail entry to its nodes, if there is no doubt that it fits. While a refusal is
-   * fresh, writes are weighed as seals, and the first of those to be saved may end it.
+   * Charges a new tail entry to its nodes, unless only its exact size can decide. That goes for
+   * deletes on a full node, whose room is what empties it.
+   *
+   * @return false if the write must be built as a seal
+   * @throws TidemarkException with NO_ROOM if it does not fit
    */
-  public boolean tryAdmit(TailEntry entry) {
-    if ((last != null && collection.now() - refusedAt < Ledger.DEMAND_MS)
-        || !quota.allows(TailAdmission.WORST_CASE * entry.charge())
-        || !tail.tryAdmit(entry)) {
+  public boolean admit(String key, TailEntry entry, boolean onlyDeletes) {
+    if (!quota.allows(TailAdmission.WORST_CASE * entry.charge())) {
       return false;
     }
-    if (last != null && (collection.now() - refusedAt >= REMEMBERED_MS || lackOfRoom().isEmpty())) {
-      last = null;
+    if (last == null && tail.tryAdmit(entry)) {
+      return true;
     }
-    return true;
+    Optional<Content> estimate = onlyDeletes ? Optional.empty() : tail.asSegment(entry);
+    estimate.ifPresent(segment -> admit(List.of(key), List.of(segment), Intake.ROWS));
+    return estimate.isPresent();
   }
 
   /** Refuses a write before it is built, if it was refused before and would be again. */

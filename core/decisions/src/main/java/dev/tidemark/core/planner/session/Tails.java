@@ -41,16 +41,16 @@ public final class Tails {
   private final TailPace pace = new TailPace();
 
   /** The collections that may be able to take a step. */
-  private final SequencedSet<ReplicaSet> due = new LinkedHashSet<>();
+  private final SequencedSet<CollectionRuntime> due = new LinkedHashSet<>();
 
   /** Those that wait only for their {@link TailPace} or for room in a command. */
-  private final Set<ReplicaSet> held = new LinkedHashSet<>();
+  private final Set<CollectionRuntime> held = new LinkedHashSet<>();
 
   /**
    * Those whose copies are to build each length at once, since somebody waits for its count of
    * rows.
    */
-  private final Set<ReplicaSet> counted = new HashSet<>();
+  private final Set<CollectionRuntime> counted = new HashSet<>();
 
   private long lastFeed;
 
@@ -68,14 +68,14 @@ public final class Tails {
         .afterCommit(
             () -> {
               runtime.lengths().committed(change);
-              due.add(runtime.replicas());
+              due.add(runtime);
             });
   }
 
   /** To be called after a collection's pass, which may have changed its copies or its base. */
   public void passed(CollectionRuntime runtime) {
     if (runtime.state().counters().seal() > 0) {
-      due.add(runtime.replicas());
+      due.add(runtime);
     }
   }
 
@@ -109,14 +109,14 @@ public final class Tails {
         runtime.accounts().book();
       }
     }
-    due.add(runtime.replicas());
+    due.add(runtime);
   }
 
   /** Starts or stops asking a collection's copies for the rows of each length. */
   public void count(CollectionRuntime runtime, boolean wanted) {
     if (!wanted) {
-      counted.remove(runtime.replicas());
-    } else if (counted.add(runtime.replicas())) {
+      counted.remove(runtime);
+    } else if (counted.add(runtime)) {
       for (ReplicaState replica : runtime.replicas().replicas()) {
         long sent = replica.feed().sent();
         if (replica.feed().phase() == TailFeed.Phase.FLOWING) {
@@ -140,11 +140,12 @@ public final class Tails {
       held.clear();
     }
     while (!due.isEmpty()) {
-      ReplicaSet collection = due.removeFirst();
+      CollectionRuntime runtime = due.removeFirst();
+      ReplicaSet collection = runtime.replicas();
       if (collection.isDropped()) {
         continue;
       }
-      CollectionRuntime runtime = runtimes.get(collection.name());
+
       TailPromotion lengths = runtime.lengths();
       if (lengths.promote(served)) {
         promoted(runtime);
@@ -154,7 +155,7 @@ public final class Tails {
           lengths.choose();
           pace.chosen(planner.now());
         } else {
-          held.add(collection);
+          held.add(runtime);
         }
       }
       collection.replicas().forEach(replica -> feed(runtime, replica));
@@ -211,7 +212,7 @@ public final class Tails {
 
   private void send(CollectionRuntime runtime, ReplicaState replica, long after) {
     if (sessions.tailBytesFor(replica.node()) >= BYTES_PER_COMMAND) {
-      held.add(runtime.replicas());
+      held.add(runtime);
       return;
     }
     List<TailEntry> owed = runtime.state().tail().all().between(after, runtime.lengths().next());
@@ -224,8 +225,7 @@ public final class Tails {
     List<TailEntry> entries = TailEntry.cutTo(replica.activeShards(), owed.subList(0, count));
     sessions.tell(
         replica.node(),
-        new TailNews.Entries(
-            runtime.name(), after, through, entries, counted.contains(runtime.replicas())),
+        new TailNews.Entries(runtime.name(), after, through, entries, counted.contains(runtime)),
         bytes);
     replica.feed().sent(through);
   }

@@ -1,0 +1,64 @@
+package dev.tidemark.coordinator.trace;
+
+import dev.tidemark.core.protocol.TailProgress;
+import dev.tidemark.wire.TraceNotes;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The ways of one tail's recent lengths, from next to served. */
+final class Lengths {
+  private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private long promoted;
+
+  /** Entries up to a length went to a node. A copy that is catching up holds no write back. */
+  void sent(String node, long length, long at) {
+    if (length > promoted) {
+      rounds.computeIfAbsent(length, _ -> new Round(length, at)).loading.putIfAbsent(node, at);
+    }
+  }
+
+  /** A node notes no times for a length, so all that it took counts as opening. */
+  void readable(String node, TailProgress progress, long at) {
+    Round round = rounds.get(progress.readable());
+    if (round != null) {
+      round.loaded(
+          node, new TraceNotes.Loaded(progress.collection(), 0, 0, at - round.askedAt), at);
+    }
+  }
+
+  void promoted(long length, Append append) {
+    rounds.subMap(Math.min(promoted, length), length).clear(); // Steps towards it, or abandoned.
+    promoted = length;
+    rounds.computeIfAbsent(length, _ -> new Round(length, append.at())).promotion = append;
+  }
+
+  void announced(long length, long at) {
+    Round round = rounds.get(length);
+    if (round != null) {
+      round.announcedAt = Math.min(round.announcedAt, at);
+    }
+  }
+
+  /** The round that has an entry, if it has begun. */
+  @Nullable Round of(long change) {
+    return valueOf(rounds.ceilingEntry(change));
+  }
+
+  @Nullable Round before(long change) {
+    return valueOf(rounds.lowerEntry(change));
+  }
+
+  private static @Nullable Round valueOf(Map.@Nullable Entry<Long, Round> entry) {
+    return entry == null ? null : entry.getValue();
+  }
+
+  /** Forgets the rounds that no write after this change needs. */
+  void forgetThrough(long change) {
+    Long last = rounds.floorKey(change);
+    while (last != null && rounds.firstKey() < last) {
+      rounds.pollFirstEntry();
+    }
+  }
+}
