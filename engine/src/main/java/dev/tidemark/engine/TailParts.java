@@ -37,7 +37,9 @@ public final class TailParts {
   private static final long LARGEST_IN_HASTE = 16 << 10;
 
   /** Above any stored segment's. */
-  private static final AtomicLong IDS = new AtomicLong(1L << 62);
+  private static final long FIRST_ID = 1L << 62;
+
+  private static final AtomicLong IDS = new AtomicLong(FIRST_ID);
 
   /** The entries from {@code first} to {@code last}. Its piece is null until it has been built. */
   private record Part(
@@ -64,6 +66,11 @@ public final class TailParts {
 
   private TailParts(List<Part> parts) {
     this.parts = parts;
+  }
+
+  /** Whether a piece is of this kind, and so in no version. */
+  public static boolean is(Piece piece) {
+    return piece.id() > FIRST_ID;
   }
 
   /**
@@ -156,7 +163,7 @@ public final class TailParts {
           new SegmentBuilder(engine, rules)
               .build(TailRows.of(engine, part.spec, TailEntry.cutTo(shards, its)), true);
       long id = IDS.incrementAndGet();
-      var name = new FileName(part.spec.id(), 0, "tail" + Long.toHexString(id));
+      var name = new FileName(part.spec.id(), 0, "tail" + (id - FIRST_ID));
       Piece piece =
           Piece.whole(
               new Segment(id, part.last, Segment.Origin.GATHER, segment.at(name.toString(), 0)));

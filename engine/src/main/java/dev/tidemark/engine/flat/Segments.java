@@ -12,6 +12,7 @@ import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.PatchedSegment;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.Searchable;
+import dev.tidemark.engine.TailParts;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -134,7 +135,7 @@ final class Segments implements Searchable {
         OpenSegment segment = segments.get(s);
         if (segment.piece.shards().intersects(wanted)) {
           search.visit(segment, segment.piece.shards().intersection(wanted), dead[s]);
-          if (!PatchedSegment.is(segment.piece)) {
+          if (!PatchedSegment.is(segment.piece) && !TailParts.is(segment.piece)) {
             read.add(segment.piece);
           }
         }

@@ -56,6 +56,9 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   private static final long NAMING_MS = 10_000;
 
+  /** A fault hook: the share of lengths that are built only when they must be, as under load. */
+  private static final String BUSY = "busy";
+
   private final Wire wire;
   private final Engines engines;
   private final Loader loader;
@@ -319,6 +322,11 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   @Override
   public void restore(StoredObject object) {
     loader.restore(object);
+  }
+
+  @Override
+  public boolean isBusy() {
+    return wire.faults().strikes(BUSY);
   }
 
   @Override

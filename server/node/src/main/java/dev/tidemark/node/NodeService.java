@@ -153,7 +153,7 @@ record NodeService(
     return new Vitals(
         config.budgetBytes(),
         shell.keeper.memory(),
-        loader.chargedHeapBytes(),
+        loader.chargedHeapBytes() + shell.keeper.lineBytes(),
         entry.oldestPinMs(),
         shell.keeper.parkedBytes());
   }

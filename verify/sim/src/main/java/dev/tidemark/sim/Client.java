@@ -42,6 +42,9 @@ final class Client extends Peer {
   private final Map<String, Described> described = new HashMap<>();
   private int unfinished;
 
+  /** Whether small writes go to the tail, as they do from a node. Otherwise all are seals. */
+  boolean appends;
+
   Client(Simulation sim) {
     super(sim, "client");
   }
@@ -160,7 +163,33 @@ final class Client extends Peer {
   }
 
   private void submit(Write write, BuildRules rules, List<Row> rows) {
-    submit(write, rules, rows, false);
+    if (!appends || !SimLines.isSmall(rows)) {
+      submit(write, rules, rows, false);
+      return;
+    }
+    CollectionSpec spec = rules.spec();
+    long id = rows.getFirst().write();
+    call(
+        new Call.Append(
+            spec.name(),
+            spec.id(),
+            spec.edition(),
+            new Call.Write("write-" + id, id, null),
+            SimLines.of(rows, spec.shards())),
+        saved -> saved(write, id, saved),
+        why -> {
+          if (why.code() == ErrorCode.LOG_FULL) {
+            submit(write, rules, rows, false);
+          } else {
+            described.remove(spec.name());
+            rebuildIfRedefined(write, spec, rows, why);
+          }
+        });
+  }
+
+  private void saved(Write write, long id, Call.Saved saved) {
+    sim.history.acknowledged(id, saved.change());
+    write.change = saved.change();
   }
 
   private void submit(Write write, BuildRules rules, List<Row> rows, boolean found) {
@@ -179,10 +208,7 @@ final class Client extends Peer {
                   List.of(new Call.Write("write-" + id, id, null, null, null, found)),
                   seal,
                   false),
-              saved -> {
-                sim.history.acknowledged(id, saved.change());
-                write.change = saved.change();
-              },
+              saved -> saved(write, id, saved),
               why -> {
                 described.remove(spec.name());
                 if (why.code() == ErrorCode.CONFLICT) {

@@ -107,6 +107,9 @@ final class CommandCheck {
       justCreated = false;
       takeEffect(command);
       definitions.add(new Effect(command, kind));
+    } else if (record instanceof CatalogRecord.Appended appended) {
+      Stream.ofNullable(byWrite.get(SimLines.rows(appended.lines(), 0).getFirst().write()))
+          .forEach(this::takeEffect);
     } else if (!byWrite.isEmpty()
         && record instanceof CatalogRecord.Saved saved
         && saved.change() instanceof Change.Seal seal) {

@@ -97,13 +97,18 @@ final class Convergence {
     }
     for (CollectionState state : sim.log.catalog.collections()) {
       String name = state.spec().name();
-      if (state.current().through() < state.counters().seal()) {
+      if (state.served().through() < state.counters().seal()) {
         return name + " to serve seal " + state.counters().seal();
       }
       for (String entry : state.placement().entries()) {
         ReplicaReport holding = sim.barrier.holding(entry, name);
         ReplicaReport.Pin pin = holding == null ? null : holding.admitting();
-        Version at = pin == null ? null : sim.history.published(state.spec(), pin.version());
+        // No entry reports a length. The searches that follow show that it has the last.
+        long version =
+            pin == null
+                ? 0
+                : pin.version() == state.served().base() ? state.served().version() : pin.version();
+        Version at = sim.history.published(state.spec(), version);
         if (sim.node(entry).up() && (at == null || at.through() < state.counters().seal())) {
           return entry + " to admit searches of " + name + " with its newest seal";
         }
@@ -132,7 +137,7 @@ final class Convergence {
         }
       } else if (!node.memory().loaded().containsAll(objects)) {
         return node + " to load its copies";
-      } else if (!node.memory().charged().equals(objects)) {
+      } else if (!holdsOnly(node, objects)) {
         return node + " to free superseded data";
       }
     }
@@ -173,6 +178,19 @@ final class Convergence {
     long usable = sim.nodes.stream().filter(node -> node.up() && !draining(node.name)).count();
     long due = Math.min(state.spec().copies(), usable);
     return Arrays.stream(copies).anyMatch(count -> count < due) ? "to have all its copies" : null;
+  }
+
+  /** It may have more while one of its collections has a tail. */
+  private boolean holdsOnly(SimNode node, Set<StoredObject> objects) {
+    boolean tails =
+        sim.log.catalog.collections().stream()
+            .anyMatch(
+                state ->
+                    !state.tail().entries().isEmpty()
+                        && state.placement().entries().contains(node.name));
+    return (tails || node.keeper().lineBytes() == 0)
+        && node.memory().charged().stream()
+            .allMatch(object -> objects.contains(object) || (tails && sim.engine.isOfTail(object)));
   }
 
   private static boolean knowsEntries(SimNode node, CollectionState state) {

@@ -14,8 +14,10 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
 import dev.tidemark.sim.Violation.Kind;
 import java.util.ArrayDeque;
@@ -54,6 +56,7 @@ final class History {
     final Map<Long, Version> published = new HashMap<>();
 
     long edition;
+    @Nullable Served served;
     final Deque<Long> abandonedAtMs = new ArrayDeque<>();
 
     /** When each seal that is not yet in service was offered. */
@@ -195,6 +198,12 @@ final class History {
       }
       case CatalogRecord.Dropped drop -> dropped.add(drop.collection());
       case CatalogRecord.Saved save -> save(state(save.collection()), save.change());
+      case CatalogRecord.Appended r ->
+          seal(state(r.collection()), SimLines.rows(r.lines(), 0).stream());
+      case CatalogRecord.TailPromoted r -> {
+        sim.tally.lengths++;
+        serve(state(r.collection()));
+      }
       case CatalogRecord.NextChosen next -> checkNewest(state(next.collection()));
       case CatalogRecord.NextAbandoned abandoned -> abandon(state(abandoned.collection()));
       // Giving up a change is progress, and cannot go on for ever.
@@ -227,23 +236,22 @@ final class History {
       truth.beneath = change instanceof Change.Seal ? truth.beneath : null;
     }
     switch (change) {
-      case Change.Seal seal -> seal(state, seal);
+      case Change.Seal seal ->
+          seal(
+              state,
+              seal.segments().stream().flatMap(content -> sim.engine.rows(content).stream()));
       case Change.Compact _ -> sim.tally.compactions++;
       case Change.Swap _ -> sim.tally.swaps++;
-      case Change.Fold _, Change.Flush _ -> sim.tally.folds++;
+      case Change.Fold _ -> sim.tally.folds++;
+      case Change.Flush _ -> sim.tally.flushes++;
     }
   }
 
-  private void seal(CollectionState state, Change.Seal seal) {
+  private void seal(CollectionState state, Stream<Row> logged) {
     long number = state.counters().change();
     Truth truth = truth(state.spec());
     var rows = new ArrayList<Row>();
-    List<Long> writes =
-        seal.segments().stream()
-            .flatMap(content -> sim.engine.rows(content).stream())
-            .map(Row::write)
-            .distinct()
-            .toList();
+    List<Long> writes = logged.map(Row::write).distinct().toList();
     for (long write : writes) {
       // A client's write that is still awaited when its collection is created again may be in both.
       boolean renewable = sim.commands.isFromClient(write);
@@ -384,7 +392,15 @@ final class History {
     if (DraftName.isStage(name)) {
       return; // It has only some of a checkpoint's segments, and nobody searches it.
     }
-    long[] shown = sim.engine.open(version.views().size(), version.pieces()).digests();
+    List<TailEntry> overtaken =
+        state.tail().all().between(version.tail().flushed(), version.tail().through());
+    long[] shown =
+        sim.engine
+            .open(
+                version.views().size(),
+                version.pieces(),
+                overtaken.isEmpty() ? List.of() : List.of(state.cutOf(overtaken)))
+            .digests();
     if (!Arrays.equals(shown, truth(state.spec()).digests.get(version.through()))) {
       throw new Violation(Kind.LOST_DATA, name + " lacks the rows of its seals in " + version);
     }
@@ -411,12 +427,28 @@ final class History {
 
   private void promote(CollectionState state) {
     sim.barrier.promoted(state);
+    truth(state.spec()).published.put(state.current().number(), state.current());
+    serve(state);
+    sim.tally.promotions++;
+  }
+
+  private void serve(CollectionState state) {
     Truth truth = truth(state.spec());
-    truth.published.put(state.current().number(), state.current());
-    Map<Long, Long> served = truth.offeredAtMs.headMap(state.current().through(), true);
+    Served now = state.served();
+    if (truth.served != null
+        && (now.version() <= truth.served.version() || now.through() < truth.served.through())) {
+      throw new Violation(
+          Kind.WENT_BACKWARDS, state.spec().name() + " went from " + truth.served + " to " + now);
+    }
+    truth.served = now;
+    issued.merge(state.spec().name(), now.version(), Math::max);
+    truth.published.put(
+        now.version(),
+        new Version(
+            now.version(), now.through(), state.current().views(), state.current().pieces()));
+    Map<Long, Long> served = truth.offeredAtMs.headMap(now.through(), true);
     served.values().forEach(atMs -> sim.tally.freshnessMs.add(sim.clock.nowMs() - atMs));
     served.clear();
-    sim.tally.promotions++;
   }
 
   void answered(SimSearch search, Answer<SimSearch.Found> answer) {

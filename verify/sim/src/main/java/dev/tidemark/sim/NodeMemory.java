@@ -26,6 +26,8 @@ final class NodeMemory {
   /** The open slices, and how many searches are reading each. */
   private final Map<PinnedSnapshot<?>, Integer> readers = new HashMap<>();
 
+  private final Map<PinnedSnapshot<?>, List<StoredObject>> ofTails = new HashMap<>();
+
   /** What pinned cursors keep on the disk. */
   private final Map<ParkedSlice, SimEngine.View> parked = new HashMap<>();
 
@@ -96,7 +98,12 @@ final class NodeMemory {
     bytes -= object.charge();
   }
 
-  void opening(PinnedSnapshot<?> slice) {
+  /** {@code built} are the objects that the open makes from a tail. */
+  void opening(PinnedSnapshot<?> slice, List<StoredObject> built) {
+    built.forEach(this::loading);
+    loaded.addAll(built);
+    ofTails.put(slice, built);
+    use(built);
     use(slice.objects());
     readers.put(slice, 0);
   }
@@ -106,6 +113,7 @@ final class NodeMemory {
       throw breach(Kind.FREED_IN_USE, "closes " + slice.id() + " under a search, or twice");
     }
     stopUsing(slice.objects());
+    stopUsing(Objects.requireNonNull(ofTails.remove(slice)));
   }
 
   void use(List<StoredObject> objects) {
@@ -128,8 +136,9 @@ final class NodeMemory {
     }
   }
 
-  void reported(Memory memory) {
-    if (memory.residentBytes() != bytes) {
+  void reported(Memory memory, long lineBytes) {
+    if (memory.residentBytes() != bytes + lineBytes
+        || memory.residentBytes() > node.budgetBytes()) {
       throw breach(Kind.BUDGET, "reports " + memory + " but holds " + bytes + " bytes");
     }
   }

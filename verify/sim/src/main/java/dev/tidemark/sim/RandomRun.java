@@ -55,6 +55,9 @@ final class RandomRun {
   /** Whether its writers also send patches and revisions. */
   boolean patches;
 
+  /** Whether small writes go to tails, often many at a time. */
+  boolean tails;
+
   RandomRun(long seed) {
     dice = new Dice(seed);
     budgetBytes = dice.pick(List.of(64 * MB, 1_024 * MB, 8_192 * MB));
@@ -72,6 +75,12 @@ final class RandomRun {
 
   void run() {
     setUp();
+    if (tails) {
+      sim.client.appends = true;
+      steers = dice.chance(0.4);
+      patches = dice.chance(0.6);
+      sim.nodes.forEach(node -> node.busy = dice.pick(List.of(0.0, 0.5, 1.0)));
+    }
     var traffic = new Traffic(sim);
     traffic.stalls = dice.pick(List.of(0.0, 0.05, 0.2));
     traffic.cursors = dice.pick(List.of(0.0, 0.0, 0.05));
@@ -80,13 +89,13 @@ final class RandomRun {
     traffic.start(dice.between(50, 300), () -> target(steering, dice.pick(shapes)));
     if (steers) {
       repeat(
-          dice.spread(300, 2_000),
+          dice.spread(300, tails ? 8_000 : 2_000),
           () -> {
             Shape shape = dice.pick(shapes);
             steering.step(shape.name, shape.shards);
           });
     }
-    repeat(dice.spread(100, 1_000), () -> write(steering));
+    repeat(dice.spread(tails ? 10 : 100, 1_000), () -> write(steering));
     List<Operation> operations = some(Operation.values());
     repeat(dice.spread(1_500, 10_000), () -> operate(dice.pick(operations)));
     List<Faults.Kind> kinds = some(Faults.Kind.values());
@@ -145,7 +154,7 @@ final class RandomRun {
 
   private void write(Steering steering) {
     Shape shape = dice.pick(shapes);
-    boolean bulk = dice.chance(0.15);
+    boolean bulk = dice.chance(tails ? 0.03 : 0.15);
     int first = bulk ? 0 : shape.bulkIds;
     int last = first + (bulk ? shape.bulkIds : 3 * shape.shards) - 1;
     long count = dice.spread(1, bulk ? 4 : last - first + 1);

@@ -24,6 +24,8 @@ public final class Seeds {
     DRAFTS,
     /** {@link #DRAFTS} whose writers also send patches and revisions. */
     PATCHES,
+    /** A {@link RandomRun} whose small writes go to tails, with or without drafts and patches. */
+    TAILS,
     /** A {@link PackedRun}. */
     PACKED,
     /** A {@link CallsRun}. */
@@ -73,6 +75,7 @@ public final class Seeds {
     var run = new RandomRun(seed);
     run.steers = kind == Kind.DRAFTS || kind == Kind.PATCHES;
     run.patches = kind == Kind.PATCHES;
+    run.tails = kind == Kind.TAILS;
     return run(seed, run.sim, run::run, tracer);
   }
 

@@ -13,16 +13,21 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The model engine: builds segments of {@link Row}s, and works out which of them a view shows. */
@@ -56,6 +61,8 @@ final class SimEngine {
    */
   private final Map<StoredObject, Integer> fieldCounts = new HashMap<>();
 
+  private final Set<StoredObject> tailParts = new HashSet<>();
+
   private long files;
 
   /**
@@ -79,16 +86,40 @@ final class SimEngine {
     return Objects.requireNonNull(contents.get(content.rows()));
   }
 
+  private List<Row> rows(Piece piece) {
+    return piece.isCut()
+        ? SimLines.kept(
+            TailCut.entries(
+                ByteBuffer.wrap(Objects.requireNonNull(piece.content().rows().logged()))))
+        : rows(piece.content());
+  }
+
+  Change.Flush flush(BuildRules rules, Job.Flush job) {
+    return job.changeOf(new Upload(rules).batch(SimLines.kept(job.entries())));
+  }
+
+  /** What a node builds from its tail. */
+  Piece tailPart(CollectionSpec spec, List<TailEntry> entries) {
+    Content content = new Upload(new BuildRules(spec, 0, 0, 0)).segment(SimLines.kept(entries));
+    tailParts.addAll(content.objects());
+    return Piece.whole(new Segment(Long.MAX_VALUE - files, 0, Segment.Origin.GATHER, content));
+  }
+
+  boolean isOfTail(StoredObject object) {
+    return tailParts.contains(object);
+  }
+
   /** The rows object that an index was built for, or null if it is no index. */
   @Nullable StoredObject indexedBy(StoredObject index) {
     return indexed.get(index);
   }
 
-  View open(int shards, List<Piece> pieces) {
+  /** {@code tail} has the rows of tail entries, which no version lists. */
+  View open(int shards, List<Piece> pieces, List<Piece> tail) {
     var hidden = new TreeMap<Piece, Integer>(Comparator.comparingLong(Piece::id));
     long[] digests = new long[shards];
     long newestSeal = 0;
-    for (IdWrites writes : byId(shards, pieces)) {
+    for (IdWrites writes : byId(shards, Stream.concat(pieces.stream(), tail.stream()).toList())) {
       newestSeal = Math.max(newestSeal, writes.last().seal());
       Row outcome = writes.outcome();
       digests[writes.last().shard(shards)] += outcome == null ? 0 : outcome.digest();
@@ -96,6 +127,7 @@ final class SimEngine {
         hidden.merge(each.piece(), each.row().count(), Integer::sum);
       }
     }
+    tail.forEach(hidden::remove);
     var waste = new ArrayList<ReplicaReport.Waste>();
     hidden.forEach(
         (piece, rows) ->
@@ -107,7 +139,7 @@ final class SimEngine {
     var byId = new HashMap<Integer, IdWrites>();
     for (Piece piece : pieces) {
       checkIndexes(piece);
-      for (Row stored : rows(piece.content())) {
+      for (Row stored : rows(piece)) {
         if (piece.shards().contains(stored.shard(shards))) {
           Row row =
               stored.seal() == 0 ? stored.as(stored.mark(), piece.segment().change()) : stored;

@@ -12,10 +12,13 @@ import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.sim.SimEngine.View;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,6 +42,9 @@ final class SimNode extends Peer {
   double failingFrees;
 
   double failingOpens;
+
+  /** The share of lengths that it has no spare time for. */
+  double busy;
 
   /** The objects in its cache, which outlives the process. */
   final Set<StoredObject> disk = new HashSet<>();
@@ -129,7 +135,7 @@ final class SimNode extends Peer {
     @Override
     public void send(String coordinator, FromPeer message) {
       if (message instanceof FromPeer.Report report) {
-        memory.reported(report.memory());
+        memory.reported(report.memory(), keeper.lineBytes());
         sim.barrier.reported(name, report);
       }
       sendTo(sim.coordinator(coordinator), message);
@@ -231,8 +237,26 @@ final class SimNode extends Peer {
 
     @Override
     public void open(PinnedSnapshot<View> slice) {
-      memory.opening(slice);
-      View view = sim.engine.open(slice.spec().shards(), slice.pieces());
+      List<TailEntry> entries = TailEntry.cutTo(slice.id().shards(), slice.entries());
+      if (entries.isEmpty()) {
+        open(slice, List.of());
+      } else {
+        post(() -> build(slice, sim.engine.tailPart(slice.spec(), entries)));
+      }
+    }
+
+    private void build(PinnedSnapshot<View> slice, Piece part) {
+      if (keeper.tryCharge(part.content().charge())) {
+        keeper.built(slice, part);
+        open(slice, List.of(part));
+      } else {
+        keeper.openFailed(slice, null, "no room for its tail");
+      }
+    }
+
+    private void open(PinnedSnapshot<View> slice, List<Piece> built) {
+      memory.opening(slice, Piece.objectsOf(built));
+      View view = sim.engine.open(slice.spec().shards(), slice.pieces(), built);
       long micros = slowness * sim.costs.openMicros(view, keeper.predecessor(slice));
       sim.tally.openMicros += micros;
       long[] threads = lanes[slice.newRows() <= SMALL_OPEN_ROWS ? 0 : 1];
@@ -245,8 +269,10 @@ final class SimNode extends Peer {
               memory.closed(slice);
               keeper.openFailed(slice, null, "simulated");
             } else {
-              sim.barrier.opened(name, slice);
-              keeper.opened(slice, new Opened<>(view, view.waste()));
+              if (!slice.isExtension()) {
+                sim.barrier.opened(name, slice);
+              }
+              keeper.opened(slice, new Opened<>(view, view.waste(), List.of(), built));
             }
           });
     }
@@ -254,7 +280,9 @@ final class SimNode extends Peer {
     @Override
     public void close(PinnedSnapshot<View> slice) {
       memory.closed(slice);
-      sim.barrier.closed(name, slice);
+      if (!slice.isExtension()) {
+        sim.barrier.closed(name, slice);
+      }
     }
 
     @Override
@@ -262,6 +290,11 @@ final class SimNode extends Peer {
       if (memory.loaded().contains(object)) {
         after(sim.store.firstByteMs(), () -> sim.store.restore(object));
       }
+    }
+
+    @Override
+    public boolean isBusy() {
+      return busy > 0 && sim.dice.chance(busy);
     }
 
     @Override

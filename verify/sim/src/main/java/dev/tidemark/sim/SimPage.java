@@ -44,7 +44,10 @@ final class SimPage implements PageReader {
     node.after(
         readMs,
         () -> {
-          pieces.stream().filter(piece -> !piece.isSummary()).forEach(read::add);
+          pieces.stream()
+              .filter(
+                  piece -> !piece.isSummary() && !node.sim.engine.isOfTail(piece.content().rows()))
+              .forEach(read::add);
           node.memory().stopUsing(Piece.objectsOf(pieces));
           SimEngine.View view = node.memory().viewOf(slice);
           ended.accept(true);

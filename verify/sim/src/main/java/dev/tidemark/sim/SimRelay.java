@@ -5,6 +5,10 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.Hindsight;
 import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.write.TailWriter;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -21,6 +25,7 @@ final class SimRelay extends Peer {
 
   private final List<SimSealer> sealers;
   private long ranMs;
+  private TailWriter writer = new TailWriter();
   private Hindsight known = newHindsight();
 
   SimRelay(Simulation sim, String name, List<SimSealer> sealers) {
@@ -47,6 +52,7 @@ final class SimRelay extends Peer {
   void boot() {
     super.boot();
     ranMs = 0;
+    writer = new TailWriter();
     known = newHindsight();
     count();
   }
@@ -101,22 +107,59 @@ final class SimRelay extends Peer {
         outcome);
   }
 
-  /** Sends a write to one worker, and to the next if that one is slow. */
+  /** Appends a small write to its tail, and has any other sealed. */
   void write(String collection, List<Row> rows, Arrival arrival, Outcome<Call.Saved> outcome) {
     arrival.send(
         known,
         (token, ended) -> {
           var identity = new Call.Write(arrival.key(), rows.getFirst().write(), token);
           var batch = new SimSealer.Batch(collection, identity, rows);
-          var first = new FirstAnswer<>(ended);
-          for (int turn = 0; turn < sealers.size(); turn++) {
-            SimSealer to = sealers.get(Math.floorMod(collection.hashCode() + turn, sealers.size()));
-            after(turn * HEDGE_MS, () -> first.ask(this, to, reply -> to.seal(batch, reply)));
+          if (SimLines.isSmall(rows)) {
+            append(batch, ended);
+          } else {
+            seal(batch, ended);
           }
         },
         fence(collection),
         stop(collection),
         outcome);
+  }
+
+  private void append(SimSealer.Batch batch, Outcome<Call.Saved> ended) {
+    var steps =
+        new TailWriter.Io() {
+          @Override
+          public <R> void call(Call<R> call, Outcome<R> outcome) {
+            SimRelay.this.call(call, outcome.done(), outcome.refused());
+          }
+
+          @Override
+          public void check(CollectionSpec spec, Outcome<List<ShardLines>> outcome) {
+            outcome.done().accept(SimLines.of(batch.rows(), spec.shards()));
+          }
+        };
+    writer.append(
+        new Call.Admit(batch.collection(), batch.identity(), batch.bytes()),
+        steps,
+        new Outcome<>(
+            ended.done(),
+            why -> {
+              if (why.code() == ErrorCode.LOG_FULL) {
+                seal(batch, ended);
+              } else {
+                ended.refused().accept(why);
+              }
+            }));
+  }
+
+  /** Sends a write to one worker, and to the next if that one is slow. */
+  private void seal(SimSealer.Batch batch, Outcome<Call.Saved> ended) {
+    var first = new FirstAnswer<>(ended);
+    for (int turn = 0; turn < sealers.size(); turn++) {
+      SimSealer to =
+          sealers.get(Math.floorMod(batch.collection().hashCode() + turn, sealers.size()));
+      after(turn * HEDGE_MS, () -> first.ask(this, to, reply -> to.seal(batch, reply)));
+    }
   }
 
   private BiConsumer<String, Outcome<Call.Fenced>> fence(String collection) {

@@ -91,13 +91,22 @@ final class SimSearch implements Caller<SimSearch.Found> {
     Runnable arrival =
         () -> {
           if (to.up()) {
-            to.handle(() -> serve(to, ask, back));
+            to.handle(() -> serveOnceOpen(to, ask, back));
           } else {
             var refused = new TidemarkException(ErrorCode.UNAVAILABLE, to + " is down");
             back.accept(() -> ask.failed(refused));
           }
         };
     entry.after(sendMs, () -> sim.network.send(entry, to, arrival));
+  }
+
+  /** A length of the tail may have to be built first. */
+  private void serveOnceOpen(SimNode node, ShardRequest<Found> ask, Consumer<Runnable> back) {
+    Runnable serve = () -> serve(node, ask, back);
+    if (ask.length() == 0
+        || !node.keeper().awaitOpen(collection, ask.views(), ask.length(), serve)) {
+      serve.run();
+    }
   }
 
   private void serve(SimNode node, ShardRequest<Found> ask, Consumer<Runnable> back) {
@@ -112,7 +121,11 @@ final class SimSearch implements Caller<SimSearch.Found> {
             }
           };
       try {
-        read(node, node.keeper().acquire(collection, List.of(views), 0).getFirst(), views, found);
+        read(
+            node,
+            node.keeper().acquire(collection, List.of(views), ask.length()).getFirst(),
+            views,
+            found);
       } catch (TidemarkException notHeld) {
         if (ask.lease() == null) {
           refuse.accept(notHeld);

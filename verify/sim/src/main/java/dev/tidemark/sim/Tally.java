@@ -11,6 +11,8 @@ final class Tally {
   long compactions;
   long swaps;
   long folds;
+  long lengths;
+  long flushes;
   long publishes;
   long reshards;
   long rollbacks;
@@ -42,13 +44,15 @@ final class Tally {
   public String toString() {
     return String.format(
             Locale.ROOT,
-            "%d seals (%d refused), %d compactions, %d swaps, %d folds, %d promotions, %d nexts"
+            "%d seals (%d refused), %d compactions, %d swaps, %d folds, %d flushes, %d lengths, %d promotions, %d nexts"
                 + " abandoned, %d terms, %d answers, %d refusals",
             seals,
             refusedWrites,
             compactions,
             swaps,
             folds,
+            flushes,
+            lengths,
             promotions,
             abandonedNexts,
             terms,

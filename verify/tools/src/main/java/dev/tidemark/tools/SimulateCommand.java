@@ -50,6 +50,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--patches", description = "As --drafts, with patches and revisions too.")
   boolean patches;
 
+  @Option(names = "--tails", description = "Small writes go to tails, beside all of the above.")
+  boolean tails;
+
   @Option(
       names = "--cluster",
       split = ",",
@@ -78,10 +81,11 @@ final class SimulateCommand implements Callable<Integer> {
       measure(out);
       return 0;
     }
-    if (Stream.of(loaded, packed, calls, drafts, patches).filter(given -> given).count() > 1) {
+    if (Stream.of(loaded, packed, calls, drafts, patches, tails).filter(given -> given).count()
+        > 1) {
       throw new ParameterException(
           command.commandLine(),
-          "give only one of --loaded, --packed, --calls, --drafts and --patches");
+          "give only one of --loaded, --packed, --calls, --drafts, --patches and --tails");
     }
     Seeds.Kind kind =
         loaded
@@ -90,7 +94,11 @@ final class SimulateCommand implements Callable<Integer> {
                 ? Seeds.Kind.PACKED
                 : calls
                     ? Seeds.Kind.CALLS
-                    : drafts ? Seeds.Kind.DRAFTS : patches ? Seeds.Kind.PATCHES : Seeds.Kind.USUAL;
+                    : drafts
+                        ? Seeds.Kind.DRAFTS
+                        : patches
+                            ? Seeds.Kind.PATCHES
+                            : tails ? Seeds.Kind.TAILS : Seeds.Kind.USUAL;
     long startNanos = System.nanoTime();
     if (trace) {
       Seeds.Outcome outcome = Seeds.run(seed, kind, out::println);

@@ -18,6 +18,7 @@ final class Account {
   private long supersededBytes;
   long residentBytes;
   long missingBytes;
+  long lineBytes;
 
   /** The part of its resident bytes that is patched rows. */
   long patchedBytes;
@@ -60,6 +61,7 @@ final class Account {
   }
 
   void countLines(long bytes) {
+    lineBytes += bytes;
     residentBytes += bytes;
     currentBytes += bytes;
   }

@@ -207,6 +207,6 @@ final class LocalTail<S> {
   }
 
   boolean takeSpareTime() {
-    return work.takeSpareTime(this);
+    return !io.isBusy() && work.takeSpareTime(this);
   }
 }

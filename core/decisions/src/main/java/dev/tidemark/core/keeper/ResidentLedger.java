@@ -90,6 +90,10 @@ final class ResidentLedger {
     return fits;
   }
 
+  long lineBytes() {
+    return total.lineBytes;
+  }
+
   void releaseLines(long bytes) {
     refund(bytes);
     total.countLines(-bytes);

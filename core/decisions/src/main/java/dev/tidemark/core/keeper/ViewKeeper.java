@@ -79,6 +79,13 @@ public final class ViewKeeper<S> {
     /** Puts an object back into the store, if this node has it. */
     void restore(StoredObject object);
 
+    /**
+     * Whether it is to build no length of a tail that nobody has asked for. That is a fault hook.
+     */
+    default boolean isBusy() {
+      return false;
+    }
+
     /** Called on any thread: has {@code event} run on the keeper's. */
     void post(Runnable event);
   }
@@ -118,6 +125,7 @@ public final class ViewKeeper<S> {
 
   private volatile Memory memory = Memory.NONE;
   private volatile long parkedBytes;
+  private volatile long lineBytes;
 
   /** {@code pinDiskBytes} is the quota for the versions that pinned cursors keep. */
   public ViewKeeper(
@@ -374,6 +382,7 @@ public final class ViewKeeper<S> {
   public void speak() {
     memory = ledger.memory();
     parkedBytes = parking.bytes();
+    lineBytes = ledger.lineBytes();
 
     if (toCatchUp != null) {
       toCatchUp.removeIf(LocalCollection::hasCurrent);
@@ -475,6 +484,11 @@ public final class ViewKeeper<S> {
   /** Has {@code event} run on the keeper's thread. */
   public void post(Runnable event) {
     io.post(event);
+  }
+
+  /** The part of {@link #memory} that is the lines of tail entries. */
+  public long lineBytes() {
+    return lineBytes;
   }
 
   /** What pinned cursors keep on the disk, as of the last {@link #advance}. */

@@ -93,7 +93,10 @@ public final class WriteRelay {
       return seal(collection, key, rows, token);
     }
     return Outcomes.orElse(
-        Outcomes.map(small.append(collection, key, rows, token), Call.Saved::change),
+        Outcomes.map(
+            Outcomes.mapRefusal(
+                small.append(collection, key, rows, token), WriteRelay::passedNoFurther),
+            Call.Saved::change),
         ErrorCode.LOG_FULL,
         () -> seal(collection, key, rows, token));
   }
@@ -115,7 +118,7 @@ public final class WriteRelay {
         HEDGE_MS + rows.body().length / BYTES_PER_MS);
   }
 
-  /** A worker that finds fault with a body has submitted nothing of it. */
+  /** A worker or node that finds fault with a body has submitted nothing of it. */
   private static TidemarkException passedNoFurther(TidemarkException refusal) {
     return refusal.ofOnlyAttempt(
         refusal.code() == ErrorCode.BAD_REQUEST || refusal.code() == ErrorCode.TOO_LARGE);
