@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class TailEntries extends AbstractList<TailEntry> implements RandomAccess {
   public static final TailEntries NONE =
-      new TailEntries(new TailEntry[0], new AtomicInteger(), 0, 0, 0, 0);
+      new TailEntries(new TailEntry[0], new AtomicInteger(), 0, 0, 0, 0, false);
 
   private final TailEntry[] array;
 
@@ -23,9 +23,17 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
   private final long heapBytes;
   private final long charge;
   private final long rows;
+  private final boolean edits;
 
   private TailEntries(
-      TailEntry[] array, AtomicInteger taken, int size, long heapBytes, long charge, long rows) {
+      TailEntry[] array,
+      AtomicInteger taken,
+      int size,
+      long heapBytes,
+      long charge,
+      long rows,
+      boolean edits) {
+    this.edits = edits;
     this.array = array;
     this.taken = taken;
     this.size = size;
@@ -63,7 +71,8 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
         size + 1,
         heapBytes + later.heapBytes(),
         charge + later.charge(),
-        rows + later.rows());
+        rows + later.rows(),
+        edits || later.hasEdits());
   }
 
   /** Those whose numbers are above {@code after}, and at most {@code through}. */
@@ -120,6 +129,10 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
   /** The sum of their {@link TailEntry#charge}s. */
   public long charge() {
     return charge;
+  }
+
+  public boolean hasEdits() {
+    return edits;
   }
 
   public long rows() {

@@ -18,7 +18,6 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -113,8 +112,7 @@ public final class Compaction {
             cap,
             Math.min(cap / 2, MAX_SPANNING_BYTES))
         .withEdits(
-            collection.state().current().hasEdits()
-                || collection.state().overtaken().stream().anyMatch(TailEntry::hasEdits))
+            collection.state().current().hasEdits() || collection.state().tail().all().hasEdits())
         .keepingDeletes(planner.catalog().draftsNeedDeletesOf(collection.state()))
         .skipping(planner.catalog().skippedEpochs());
   }
@@ -410,18 +408,12 @@ public final class Compaction {
 
   /**
    * It is not if its own pipeline compacts it, or while its rows are all being replaced. Nor is it
-   * before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}). A rewrite that
-   * was ordered waits for the flush of the entries before it, or it would be done twice.
+   * before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}).
    */
   private boolean isCompactedHere() {
     CollectionState state = collection.state();
     return !state.spec().opaque()
         && state.opening() == null
-        && !state.placement().serving().isEmpty()
-        && state
-                .tail()
-                .all()
-                .lastThrough(Math.min(state.tail().length(), state.counters().rewrite()))
-            == 0;
+        && !state.placement().serving().isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import dev.tidemark.core.catalog.Tail;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Index;
@@ -142,8 +143,12 @@ public final class Segments {
         : List.of();
   }
 
+  /** A rewrite waits for the flush of the entries before its order, or it would be done twice. */
   boolean isOrdered(Piece piece) {
-    return piece.segment().change() <= situation.state().counters().rewrite();
+    long rewrite = situation.state().counters().rewrite();
+    Tail tail = situation.state().tail();
+    return piece.segment().change() <= rewrite
+        && tail.all().lastThrough(Math.min(tail.length(), rewrite)) == 0;
   }
 
   /** A segment from the days of a larger budget enlarges its nodes' slots, and moves only whole. */
