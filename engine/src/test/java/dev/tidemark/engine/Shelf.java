@@ -12,6 +12,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -151,6 +152,28 @@ final class Shelf implements AutoCloseable {
         upload(builder().seal(rows)).stream().map(this::pieceOf).toList(),
         spec().allShards(),
         null);
+  }
+
+  /** Current with a tail's parts on top, as a node opens it. */
+  Slice sliceWith(TailParts tail, @Nullable Slice previous) {
+    return slice(
+        Stream.concat(pieces.stream(), tail.pieces().stream()).toList(),
+        spec().allShards(),
+        previous);
+  }
+
+  List<OpenObject> keep(Piece piece, List<byte[]> objects) throws IOException {
+    List<OpenObject> kept = PatchStore.onHeap(engine).keep(piece, objects);
+    for (int at = 0; at < kept.size(); at++) {
+      open.put(piece.content().objects().get(at), kept.get(at));
+    }
+    return kept;
+  }
+
+  /** A small write with the next number. */
+  TailEntry entry(byte[] body, long stretch) {
+    return new TailEntry(
+        ++lastNumber, rules.age(), stretch, 0, TailRows.check(engine, spec(), body));
   }
 
   private Piece pieceOf(Content content) {

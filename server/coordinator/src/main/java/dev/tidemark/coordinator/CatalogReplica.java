@@ -150,6 +150,10 @@ final class CatalogReplica implements Replica {
     return catalog.confirm(read);
   }
 
+  synchronized long tailBytes() {
+    return catalog.tailBytes();
+  }
+
   synchronized long loggedBytes() {
     return catalog.loggedBytes();
   }

@@ -1,12 +1,17 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Failures;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a coordinator shows at {@code /metrics}. Query nodes report on the cluster as a whole. */
 final class CoordinatorMetrics {
@@ -22,8 +27,24 @@ final class CoordinatorMetrics {
           .withoutExemplars()
           .register(registry);
 
+  private final Counter refusals =
+      Counter.builder()
+          .name(PREFIX + "refusals_total")
+          .help("Calls answered with an error.")
+          .labelNames("call", "code")
+          .withoutExemplars()
+          .register(registry);
+
   PrometheusRegistry registry() {
     return registry;
+  }
+
+  void answered(Call<?> call, @Nullable Throwable failure) {
+    if (failure != null && Failures.unwrap(failure) instanceof TidemarkException refusal) {
+      refusals
+          .labelValues(Call.unguarded(call).getClass().getSimpleName(), refusal.code().code())
+          .inc();
+    }
   }
 
   void committed(long nanos) {
@@ -38,6 +59,7 @@ final class CoordinatorMetrics {
     gauge("log_first_index", "The index of its oldest log entry.", log::firstIndex);
     gauge("snapshot_index", "The index of the last entry in its snapshot.", log::snapshotIndex);
     gauge("logged_bytes", "Small seals that are not yet in the store.", catalog::loggedBytes);
+    gauge("tail_bytes", "Small writes that are in no segment yet.", catalog::tailBytes);
     gauge("queued_events", "Calls and messages that wait for the planner.", inbox::size);
     counter("snapshots_installed_total", "Snapshots from a leader.", log::snapshotsInstalled);
     counter("planner_starts_total", "Planners that this process has started.", planner::starts);

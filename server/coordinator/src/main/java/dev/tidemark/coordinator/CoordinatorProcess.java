@@ -356,6 +356,12 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public <R> CompletableFuture<R> call(Call<R> call) {
+      CompletableFuture<R> answer = answer(call);
+      var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure));
+      return answer;
+    }
+
+    private <R> CompletableFuture<R> answer(Call<R> call) {
       Class<R> type = call.replyType();
       return switch (call) {
         case Call.Cluster cluster ->

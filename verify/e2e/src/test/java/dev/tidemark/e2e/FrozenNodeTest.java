@@ -78,7 +78,12 @@ class FrozenNodeTest {
 
   @Test
   void writesThatOutliveTheirKeysInAFrozenNode() throws IOException {
-    Backlog.untilCaught(cluster, this::freezeANode);
+    Backlog.untilCaught(cluster, Revised.byWorkers(healthy, this::freezeANode));
+  }
+
+  @Test
+  void tailEntriesThatOutliveTheirKeysInAFrozenNode() throws IOException {
+    Backlog.untilCaught(cluster, this::freezeANodeThatAppends);
   }
 
   @Test
@@ -110,6 +115,26 @@ class FrozenNodeTest {
     assertAllAt(2, all, healthy);
     assertRefused(unreadReplies);
     return toWorker.metTheGuard() && toNode.metTheGuard();
+  }
+
+  /** The node has sent its writes to a paused leader, and on waking sends them to the next. */
+  private boolean freezeANodeThatAppends(String suffix) {
+    List<Revised> sent = rows("sent-again-on-waking" + suffix, http("n2"));
+    List<Revised> unread = rows("entry-in-socket" + suffix, http("n2"));
+    List<Revised> all = concat(sent, unread);
+    LocalProcess leader =
+        cluster.process(read(() -> healthy.get("/v1/cluster")).required("leader").asString());
+    leader.pause();
+    var replies = Revised.startEach(sent, row -> row.write(http("n2"), 1));
+    var toLeader = new Relayed(replies, Backlog.awaitRelayedWrites(leader, sent.size()));
+    cluster.process("n2").pause();
+    var unreadReplies = send(unread, "n2");
+
+    outlive(all, "n2", concat(replies, unreadReplies));
+
+    assertAllAt(2, all, healthy);
+    assertRefused(unreadReplies);
+    return toLeader.metTheGuard();
   }
 
   private boolean freezeANodeOfAnotherCell(String suffix) {

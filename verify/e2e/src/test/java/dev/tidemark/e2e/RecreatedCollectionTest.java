@@ -59,12 +59,22 @@ class RecreatedCollectionTest {
 
   @Test
   void aSpareCopyInAPausedWorker() throws IOException {
-    Backlog.untilCaught(cluster, suffix -> aSpareCopyIn("w1", "w2", http("n2"), suffix));
+    Backlog.untilCaught(
+        cluster,
+        Revised.byWorkers(
+            healthy,
+            suffix ->
+                aSpareCopyIn(
+                    "w1", "w2", http("n2"), suffix, RecreatedCollectionTest::refusedByWorkers)));
   }
 
   @Test
   void aSpareCopyThatAnotherCellForwardedToAPausedNode() throws IOException {
-    Backlog.untilCaught(cluster, suffix -> aSpareCopyIn("n2", "n1", http("cell2-n1"), suffix));
+    Backlog.untilCaught(
+        cluster,
+        suffix ->
+            aSpareCopyIn(
+                "n2", "n1", http("cell2-n1"), suffix, RecreatedCollectionTest::refusedEntries));
   }
 
   /** Nobody calls these off or hangs up, so nothing but their token can stop them. */
@@ -188,10 +198,11 @@ class RecreatedCollectionTest {
    * noticed the pause takes the {@code detour}, so that is paused too until a copy has arrived.
    * Copies are counted then, since the news of their seals would later pass for more.
    */
-  private boolean aSpareCopyIn(String paused, String detour, Http through, String suffix) {
+  private boolean aSpareCopyIn(
+      String paused, String detour, Http through, String suffix, DoubleSupplier refused) {
     List<Revised> rows = rows("in-" + paused + suffix, through);
     Revised.awaitHealth(cluster);
-    double before = refusedWrites();
+    double before = refused.getAsDouble();
     cluster.process(paused).pause();
     cluster.process(detour).pause();
     var replies = Revised.startEach(rows, row -> read(() -> row.write(through, 1)));
@@ -200,7 +211,7 @@ class RecreatedCollectionTest {
     cluster.process(detour).resume();
     replies.forEach(CompletableFuture::join);
     if (copies > 0) {
-      recreateAndWake(rows, paused, copies, () -> refusedWrites() - before);
+      recreateAndWake(rows, paused, copies, () -> refused.getAsDouble() - before);
     }
     return copies > 0;
   }
@@ -227,7 +238,18 @@ class RecreatedCollectionTest {
     assertAllAt(2, rows, healthy);
   }
 
-  private static double refusedWrites() {
+  /** A node that has not written the collection lately asks for its definition first. */
+  private static double refusedEntries() {
+    return Stream.of("Append", "Admit")
+        .mapToDouble(
+            call ->
+                Backlog.sum(
+                    cluster.processes(Role.COORDINATOR),
+                    "tidemark_coordinator_refusals_total{call=\"" + call + "\""))
+        .sum();
+  }
+
+  private static double refusedByWorkers() {
     String ended = "tidemark_worker_write_seconds_count";
     return Backlog.sum(workers(), ended) - Backlog.sum(workers(), ended + "{outcome=\"saved\"");
   }

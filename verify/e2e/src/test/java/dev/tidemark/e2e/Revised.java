@@ -24,8 +24,32 @@ record Revised(String collection, String id) {
   /** A forwarding node draws a node for each write, so it takes several to reach a given one. */
   private static final int ROWS_EACH = 6;
 
+  private static final String DRAFT = "/drafts/idle";
+
   static void createCollections(Http through) {
     COLLECTIONS.forEach(name -> read(() -> through.put(path(name), DEFINITION)));
+  }
+
+  /** While a collection has a draft, its small writes go to a worker. */
+  static void openDraft(Http through, String path) {
+    read(() -> through.put(path + DRAFT, "{\"from\": \"empty\"}"));
+  }
+
+  /** Runs a trial that needs its writes to go to workers. */
+  static Backlog.Trial byWorkers(Http through, Backlog.Trial trial) {
+    return suffix -> {
+      COLLECTIONS.forEach(name -> openDraft(through, path(name)));
+      try {
+        return trial.caught(suffix);
+      } finally {
+        COLLECTIONS.forEach(
+            name ->
+                Eventually.holds(
+                    () ->
+                        assertThat(through.call("DELETE", path(name) + DRAFT, "").status())
+                            .isIn(200, 404)));
+      }
+    };
   }
 
   /** Waits until the cluster has recovered from an earlier test's pauses. */

@@ -6,18 +6,26 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Bursts of small writes, which share seals. */
+/** Bursts of small writes. Beside a draft they share seals, and otherwise each is a tail entry. */
 class SharedSealsTest {
-  private static final String PATH = "/v1/collections/shared-seals";
+
   private static final int BURST = 40;
 
   private final Http http = new Http(Clusters.shared().urls().getFirst());
 
-  @Test
-  void everyWriteIsSavedOnceWhateverItSharesASealWith() {
-    http.put(PATH, "{\"fields\": {\"rev\": \"long\"}}").ok();
+  private String path;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyWriteIsSavedOnceWhateverItSharesASealWith(boolean drafted) {
+    path = "/v1/collections/shared-seals-" + drafted;
+    http.put(path, "{\"fields\": {\"rev\": \"long\"}}").ok();
+    if (drafted) {
+      Revised.openDraft(http, path);
+    }
     List<Long> first = changes(burst(i -> write("first", i, "1")));
     List<Long> second = changes(burst(i -> write("second", i, "2")));
 
@@ -38,11 +46,11 @@ class SharedSealsTest {
       assertThat(change(mixed.get(i + 3))).isGreaterThan(second.get(i + 3));
     }
     assertThat(changes(burst(i -> write("second", i, "2")))).isEqualTo(second);
-    assertThat(second.stream().distinct().count()).isLessThan(BURST);
+    assertThat(second.stream().distinct().count() < BURST).isEqualTo(drafted);
 
-    long saved = http.get(PATH).ok().path("saved").asLong();
+    long saved = http.get(path).ok().path("saved").asLong();
     var hits =
-        http.post(PATH + "/search", "{\"limit\": 100, \"min_change\": " + saved + "}")
+        http.post(path + "/search", "{\"limit\": 100, \"min_change\": " + saved + "}")
             .ok()
             .path("hits");
     assertThat(hits).hasSize(BURST);
@@ -54,7 +62,7 @@ class SharedSealsTest {
 
   private Http.Reply write(String round, int id, String rev) {
     String row = "{\"id\": \"%d\", \"rev\": %s}".formatted(id, rev);
-    return http.post(PATH + "/rows", row, "Idempotency-Key", round + id);
+    return http.post(path + "/rows", row, "Idempotency-Key", round + id);
   }
 
   private static List<Http.Reply> burst(IntFunction<Http.Reply> write) {

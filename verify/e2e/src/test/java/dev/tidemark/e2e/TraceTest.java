@@ -31,6 +31,9 @@ class TraceTest {
   private static final long DELAY_MS = 1_000;
   private static final int BULK_ROWS = 5_000;
 
+  /** Just too many for a tail entry. */
+  private static final int SEALED_ROWS = 1_200;
+
   private static LocalCluster cluster;
   private static TidemarkClient client;
 
@@ -109,7 +112,8 @@ class TraceTest {
 
   @Test
   void aSlowWayToTheWorkerIsNetwork() {
-    ChangeTrace trace = traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, 1);
+    ChangeTrace trace =
+        traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, SEALED_ROWS);
     assertThat(longest(trace)).as("%s", trace).isEqualTo("network w1");
   }
 

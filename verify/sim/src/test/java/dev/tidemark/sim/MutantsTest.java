@@ -53,6 +53,50 @@ class MutantsTest {
   }
 
   @Test
+  void promotingALengthBeforeEveryShardHasIt() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            "planner/promotion/TailPromotion.java",
+            "!collection.isCoveredBy(copies)",
+            "copies.isEmpty()");
+    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+  }
+
+  @Test
+  void lettingALengthPassAWaitingSeal() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            "planner/promotion/TailPromotion.java",
+            "change instanceof Waiting.Seal",
+            "false");
+    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+  }
+
+  @Test
+  void answeringFromAShorterTail() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            "keeper/Extensions.java",
+            "each.length <= length && length <= each.reach",
+            "each.length <= length");
+    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+  }
+
+  @Test
+  void answeringFromALongerTail() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            "keeper/Extensions.java",
+            "each.length <= length && length <= each.reach",
+            "length <= each.reach");
+    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+  }
+
+  @Test
   void notRetainingWhatEntriesPin() throws Exception {
     var mutant = new Mutant(folder, BARRIER, "holding.pins());", "List.of());");
     assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");

@@ -34,6 +34,16 @@ class SeedsTest {
   }
 
   @Test
+  void tailsKeepEveryPromise() {
+    Seeds.run(
+        0,
+        60,
+        Seeds.Kind.TAILS,
+        4,
+        outcome -> assertThat(outcome.failure()).as("seed %d", outcome.seed()).isNull());
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {
       var first = new ArrayList<Integer>();

@@ -34,6 +34,13 @@ final class Trials {
     }
   }
 
+  static final class TailSeeds implements Supplier<String> {
+    @Override
+    public String get() {
+      return seeds(Seeds.Kind.TAILS);
+    }
+  }
+
   static final class PatchSeeds implements Supplier<String> {
     @Override
     public String get() {

@@ -116,6 +116,7 @@ final class LocalCollection<S> {
     } else if (assignment.offer() != null) {
       gate.offer(given, assignment.offer(), fresh, served, nowMs);
     }
+    gate.lengthen(served);
     snapshots.assign(
         given,
         Objects.requireNonNullElse(assignment.nextSpec(), given),
@@ -283,7 +284,7 @@ final class LocalCollection<S> {
   }
 
   void newSession() {
-    tail.discardUnserved();
+    tail.newSession();
     waste = new DeadRowReporter();
     changed();
   }

@@ -33,6 +33,13 @@ final class LocalTail<S> {
   private long feed = NO_FEED;
   private ShardSet shards = ShardSet.EMPTY;
   private long served;
+
+  /** The number of current at the last assignment. */
+  private long base;
+
+  /** Whether a session has begun, and has yet to say what is in service. */
+  private boolean inNewSession;
+
   private long servedAtLastTick;
   private boolean counted;
 
@@ -64,6 +71,9 @@ final class LocalTail<S> {
   }
 
   void receive(TailNews news) {
+    if (inNewSession) {
+      discardUnserved();
+    }
     switch (news) {
       case TailNews.Begin begin -> {
         discardUnserved();
@@ -79,8 +89,14 @@ final class LocalTail<S> {
     wake();
   }
 
+  void newSession() {
+    feed = NO_FEED;
+    inNewSession = true;
+  }
+
   /** Entries that were not in service may since have become a seal, or have been rolled back. */
-  void discardUnserved() {
+  private void discardUnserved() {
+    inNewSession = false;
     feed = NO_FEED;
     told = null;
     entries.discardAfter(served);
@@ -89,6 +105,13 @@ final class LocalTail<S> {
 
   /** To be called with each assignment, once its slices are known. */
   void assigned(CollectionSpec spec, Served now) {
+    if (inNewSession) {
+      // The last leader may have promoted a length and never have said so. No length passes an
+      // entry that was replaced until there is another base.
+      served = now.base() == base ? Math.max(served, now.length()) : served;
+      discardUnserved();
+    }
+    base = now.base();
     if (spec.hasLost(entries.received()) || spec.hasLost(served)) {
       release(); // The catalog has gone on from before these entries, and without them.
     } else if (snapshots.assigned().isEmpty() && feed == NO_FEED) {

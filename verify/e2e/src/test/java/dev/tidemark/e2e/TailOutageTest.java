@@ -21,12 +21,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Rows that were acknowledged from the log survive without the store. The workers cannot reach it,
- * so no compaction can put them there, and the nodes' disks are wiped.
+ * so no flush can put them there, and the nodes' disks are wiped.
  */
-class LoggedSealsTest {
+class TailOutageTest {
   private static final String SHOP = Writer.COLLECTION;
   private static final FaultPlan NO_STORE =
       new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of());
+
+  /** The most that one tail may have. */
+  private static final double BOUND = 48 << 20;
 
   @TempDir Path scratch;
 
@@ -34,6 +37,7 @@ class LoggedSealsTest {
   private static LocalCluster start(String name) {
     return Clusters.named(name)
         .nodes(2)
+        .memory(1L << 30)
         .store(Clusters.emptyDir(name).resolve("objects").toString())
         .faultHooks(true)
         .arguments(Role.COORDINATOR, "--snapshot-every=20")
@@ -59,15 +63,13 @@ class LoggedSealsTest {
     IntStream.range(0, rows).forEach(_ -> writer.write());
   }
 
-  private static double loggedBytes(LocalCluster cluster) {
-    return Backlog.sum(List.of(cluster.process("c1")), "tidemark_coordinator_logged_bytes");
+  private static double tailBytes(LocalCluster cluster) {
+    return Backlog.sum(List.of(cluster.process("c1")), "tidemark_coordinator_tail_bytes");
   }
 
   private static void assertOnlyTheLogHasThem(Writer writer) {
     writer.writeAndFindAll();
-    assertThat(writer.client.admin().currentPieces(SHOP).rowPieces())
-        .isNotEmpty()
-        .allMatch(piece -> piece.content().rows().inLog());
+    assertThat(writer.client.admin().status(SHOP).segments()).isZero();
   }
 
   @Test
@@ -121,12 +123,11 @@ class LoggedSealsTest {
         reply = http.post(rows, padding(padded));
       }
       assertThat(reply.json().at("/error/retryable").asBoolean()).as(reply.body()).isTrue();
-      assertThat(loggedBytes(cluster))
-          .isBetween(LogRoom.COLLECTION_BYTES / 2.0, 1.0 * LogRoom.COLLECTION_BYTES);
+      assertThat(tailBytes(cluster)).isBetween(BOUND / 2, BOUND);
 
       cluster.processes(Role.WORKER).forEach(worker -> worker.setFaults(FaultPlan.NONE));
       Eventually.holds(
-          () -> assertThat(loggedBytes(cluster)).isLessThan(LogRoom.COLLECTION_BYTES / 2.0));
+          () -> assertThat(tailBytes(cluster)).isLessThan(LogRoom.COLLECTION_BYTES / 2.0));
       writer.writeAndFindAll();
       var all = SearchRequest.builder().build();
       assertThat(writer.client.search(SHOP, all).total()).isEqualTo(writer.rows() + padded);

@@ -1,0 +1,85 @@
+package dev.tidemark.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.TailEntry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two collections take the same writes: one as seals, and one mostly as entries of a tail. */
+class TailPartsTest extends EditingTest {
+  private final List<TailEntry> tail = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aTailReadsAsItsSealsWouldHoweverItIsCutOrFlushed(long seed) throws IOException {
+    var dice = new Random(seed);
+    try (var sealed = new Shelf(shelf.engine, shelf.rules, folder)) {
+      TailParts parts = TailParts.NONE;
+      Slice slice = null;
+      long stretch = 0;
+      for (int step = 0; step < 120; step++) {
+        String[] lines =
+            Stream.generate(() -> line(dice)).limit(1 + dice.nextInt(3)).toArray(String[]::new);
+        sealed.seal(rows(lines));
+        if (dice.nextInt(8) == 0) {
+          write(lines);
+          stretch++;
+        } else {
+          tail.add(
+              shelf.entry(
+                  String.join("\n", lines).replace('\'', '"').getBytes(StandardCharsets.UTF_8),
+                  stretch));
+        }
+        if (dice.nextInt(20) == 0 && !tail.isEmpty()) {
+          flush(1 + dice.nextInt(tail.size()));
+        }
+        if (dice.nextBoolean()) {
+          parts =
+              TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), dice.nextBoolean())
+                  .build(shelf.engine, ALL, tail, shelf::keep);
+          slice = shelf.sliceWith(parts, slice);
+          assertThat(all(slice)).as("step %d", step).isEqualTo(all(sealed.slice()));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLongTailHasFewParts() throws IOException {
+    TailParts parts = TailParts.NONE;
+    for (int row = 0; row < 1_000; row++) {
+      tail.add(shelf.entry(("{\"id\":\"" + row + "\"}").getBytes(StandardCharsets.UTF_8), 0));
+      parts =
+          TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), false)
+              .build(shelf.engine, ALL, tail, shelf::keep);
+      assertThat(parts.pieces()).hasSizeLessThan(20);
+    }
+  }
+
+  private void flush(int count) {
+    List<TailEntry> first = tail.subList(0, count);
+    shelf.add(shelf.upload(shelf.builder().flush(first)), Segment.Origin.FOLD);
+    first.clear();
+  }
+
+  private static String line(Random dice) {
+    String rest =
+        switch (dice.nextInt(8)) {
+          case 0 -> "'_delete':true";
+          case 1, 2 -> "'_patch':true,'title':'p%d'";
+          case 3 -> "'_revision':%1$d,'title':'r%1$d'";
+          case 4 -> "'_revision':%d,'_delete':true";
+          default -> "'title':'t%1$d','rev':%1$d";
+        };
+    return "{'id':'" + dice.nextInt(12) + "'," + rest.formatted(1 + dice.nextInt(50)) + "}";
+  }
+}
