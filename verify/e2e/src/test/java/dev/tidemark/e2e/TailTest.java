@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
  * enough that a few writes start no flush.
  */
 class TailTest {
-  private static final int ROWS = 4_000;
+  private static final int ROWS = 8_000;
   private static LocalCluster cluster;
   private static Http http;
 

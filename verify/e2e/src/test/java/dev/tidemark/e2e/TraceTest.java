@@ -32,7 +32,7 @@ class TraceTest {
   private static final int BULK_ROWS = 5_000;
 
   /** Just too many for a tail entry. */
-  private static final int SEALED_ROWS = 1_200;
+  private static final int SEALED_ROWS = 2_400;
 
   private static LocalCluster cluster;
   private static TidemarkClient client;
