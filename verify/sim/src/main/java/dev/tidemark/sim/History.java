@@ -201,6 +201,7 @@ final class History {
       case CatalogRecord.Appended r ->
           seal(state(r.collection()), SimLines.rows(r.lines(), 0).stream());
       case CatalogRecord.TailPromoted r -> {
+        sim.lengths.promoted(state(r.collection()));
         sim.tally.lengths++;
         serve(state(r.collection()));
       }

@@ -60,7 +60,7 @@ class MutantsTest {
             "planner/promotion/TailPromotion.java",
             "!collection.isCoveredBy(copies)",
             "copies.isEmpty()");
-    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+    assertFails(mutant.run(Trials.TailSeeds.class), "EARLY_PROMOTION");
   }
 
   @Test
@@ -71,7 +71,7 @@ class MutantsTest {
             "planner/promotion/TailPromotion.java",
             "change instanceof Waiting.Seal",
             "false");
-    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+    assertFails(mutant.run(Trials.TailSeeds.class), "passes over an older seal");
   }
 
   @Test
@@ -82,7 +82,7 @@ class MutantsTest {
             "keeper/Extensions.java",
             "each.length <= length && length <= each.reach",
             "each.length <= length");
-    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+    assertFails(mutant.run(Trials.TailSeeds.class), "WRONG_ANSWER");
   }
 
   @Test
@@ -93,7 +93,7 @@ class MutantsTest {
             "keeper/Extensions.java",
             "each.length <= length && length <= each.reach",
             "length <= each.reach");
-    assertFails(mutant.run(Trials.TailSeeds.class), "; seed");
+    assertFails(mutant.run(Trials.TailSeeds.class), "WRONG_ANSWER");
   }
 
   @Test
