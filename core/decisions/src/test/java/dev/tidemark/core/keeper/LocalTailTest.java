@@ -1,0 +1,89 @@
+package dev.tidemark.core.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.TailNews;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.Served;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.Version;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A copy has been sent entry 2, and has not been told that it is in service. */
+class LocalTailTest {
+  private static final Version BASE = Script.version(1, "a");
+  private static final Served LONGER = new Served(1, 2, 2, 2);
+
+  private final Script node = new Script(1 << 30);
+
+  @BeforeEach
+  void receiveAnEntry() {
+    node.serve(BASE);
+    var entry = new TailEntry(2, 0, 0, 0, List.of(new ShardLines(0, new byte[10], 1, 0, 0, 0)));
+    node.receive(
+        new ToPeer.Command(
+            node.session,
+            node.sequence++,
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            List.of(
+                new TailNews.Begin("shop", 1, Script.BOTH),
+                new TailNews.Entries("shop", 0, 2, List.of(entry), false))));
+  }
+
+  @Test
+  void itKeepsWhatTheLastLeaderPromoted() {
+    node.openSession(new Session(2, 1));
+    assign(BASE, LONGER);
+
+    assertThat(holdsTheEntry()).isTrue();
+  }
+
+  @Test
+  void itDiscardsWhatMayHaveBecomeASeal() {
+    node.openSession(new Session(2, 1));
+    assign(Script.version(2, "a", "b"), new Served(2, 3, 3, 3));
+
+    assertThat(holdsTheEntry()).isFalse();
+  }
+
+  @Test
+  void itAdmitsSearchesAtAMissedLengthWithoutANewOffer() {
+    node.openSession(new Session(1, 2));
+    assign(BASE, LONGER);
+    node.opened();
+    node.pass(Timing.LAG_MS * 3);
+
+    assertThat(node.holding().served()).isEqualTo(LONGER.version());
+  }
+
+  private void assign(Version current, Served served) {
+    node.command(
+        List.of(
+            new Assignment(
+                "shop",
+                node.spec,
+                VersionDelta.between(null, current),
+                null,
+                Stream.of(1L, current.number()).distinct().map(Script::slice).toList(),
+                List.of(),
+                null,
+                true,
+                null,
+                served)));
+  }
+
+  private boolean holdsTheEntry() {
+    return node.keeper.holds("shop", List.of(Script.slice(1)), 2);
+  }
+}
