@@ -88,7 +88,7 @@ public final class TailParts {
     long end = entries.isEmpty() ? 0 : entries.getLast().change();
     for (TailParts each : earlier) {
       for (Part part : each.parts) {
-        if (part.last <= end && part.spec.hasLayoutOf(spec)) {
+        if (part.last <= end && spec.readsSegmentsOf(part.spec)) {
           built.merge(part.first, part, (a, b) -> a.last >= b.last ? a : b);
         }
       }

@@ -12,6 +12,21 @@ import java.util.Arrays;
  */
 @SuppressWarnings("ArrayRecordComponent") // It compares its bytes itself.
 public record ShardLines(int shard, byte[] bytes, int rows, int deletes, int edits, int patches) {
+  /** The length of its longest line. */
+  int longest() {
+    if (rows == 1) {
+      return bytes.length;
+    }
+    int longest = 0;
+    for (int at = 0, start = 0; at < bytes.length; at++) {
+      if (bytes[at] == '\n') {
+        longest = Math.max(longest, at + 1 - start);
+        start = at + 1;
+      }
+    }
+    return longest;
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof ShardLines that

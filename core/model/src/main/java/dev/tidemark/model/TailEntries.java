@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class TailEntries extends AbstractList<TailEntry> implements RandomAccess {
   public static final TailEntries NONE =
-      new TailEntries(new TailEntry[0], new AtomicInteger(), 0, 0, 0, 0, false);
+      new TailEntries(new TailEntry[0], new AtomicInteger(), 0, Sums.NONE);
 
   private final TailEntry[] array;
 
@@ -20,26 +20,30 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
   private final AtomicInteger taken;
 
   private final int size;
-  private final long heapBytes;
-  private final long charge;
-  private final long rows;
-  private final boolean edits;
+  private final Sums sums;
 
-  private TailEntries(
-      TailEntry[] array,
-      AtomicInteger taken,
-      int size,
-      long heapBytes,
-      long charge,
-      long rows,
-      boolean edits) {
-    this.edits = edits;
+  private record Sums(long heapBytes, long charge, long rows, int longestLine, boolean edits) {
+    static final Sums NONE = new Sums(0, 0, 0, 0, false);
+
+    Sums with(TailEntry entry) {
+      int longest = longestLine;
+      for (ShardLines lines : entry.lines()) {
+        longest = Math.max(longest, lines.longest());
+      }
+      return new Sums(
+          heapBytes + entry.heapBytes(),
+          charge + entry.charge(),
+          rows + entry.rows(),
+          longest,
+          edits || entry.hasEdits());
+    }
+  }
+
+  private TailEntries(TailEntry[] array, AtomicInteger taken, int size, Sums sums) {
     this.array = array;
     this.taken = taken;
     this.size = size;
-    this.heapBytes = heapBytes;
-    this.charge = charge;
-    this.rows = rows;
+    this.sums = sums;
   }
 
   public static TailEntries of(List<TailEntry> entries) {
@@ -66,13 +70,7 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     }
     longer[size] = later;
     return new TailEntries(
-        longer,
-        shares ? taken : new AtomicInteger(size + 1),
-        size + 1,
-        heapBytes + later.heapBytes(),
-        charge + later.charge(),
-        rows + later.rows(),
-        edits || later.hasEdits());
+        longer, shares ? taken : new AtomicInteger(size + 1), size + 1, sums.with(later));
   }
 
   /** Those whose numbers are above {@code after}, and at most {@code through}. */
@@ -123,20 +121,25 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
 
   /** The sum of their {@link TailEntry#heapBytes}. */
   public long heapBytes() {
-    return heapBytes;
+    return sums.heapBytes();
   }
 
   /** The sum of their {@link TailEntry#charge}s. */
   public long charge() {
-    return charge;
+    return sums.charge();
   }
 
   public boolean hasEdits() {
-    return edits;
+    return sums.edits();
   }
 
   public long rows() {
-    return rows;
+    return sums.rows();
+  }
+
+  /** The most that so many of its lines can take. */
+  public long bytesOfLongest(double count) {
+    return (long) Math.min(count * sums.longestLine(), (double) sums.heapBytes());
   }
 
   @Override

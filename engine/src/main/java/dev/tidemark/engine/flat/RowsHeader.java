@@ -3,13 +3,9 @@ package dev.tidemark.engine.flat;
 import static dev.tidemark.engine.InvalidObjectException.require;
 
 import dev.tidemark.engine.InvalidObjectException;
-import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.Field;
-import dev.tidemark.model.StoredObject;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -69,17 +65,6 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
     } catch (IndexOutOfBoundsException | BufferUnderflowException e) {
       throw new InvalidObjectException("a rows object is malformed", e);
     }
-  }
-
-  /** A checksum of what decides the place and meaning of each row, and of the first fields. */
-  static int layoutOf(CollectionSpec spec, int fields) {
-    var text = new StringBuilder().append(spec.shards());
-    for (Field field : spec.fields().subList(0, fields)) {
-      text.append(' ').append(field.name()).append(':').append(field.type());
-      text.append(':').append(field.dimensions());
-      text.append(field.quantize() == null ? "" : ":" + field.quantize());
-    }
-    return StoredObject.checksum(ByteBuffer.wrap(text.toString().getBytes(StandardCharsets.UTF_8)));
   }
 
   void write(ByteBuffer out) {

@@ -8,6 +8,7 @@ import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.RowLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
@@ -41,8 +42,7 @@ final class RowsObject implements RowTable {
     header = RowsHeader.read(object);
     bytes = object.slice().order(ByteOrder.LITTLE_ENDIAN);
     try {
-      if (header.fields() > spec.fields().size()
-          || header.layout() != RowsHeader.layoutOf(spec, header.fields())) {
+      if (!new RowLayout(header.fields(), header.layout()).suits(spec)) {
         throw new OtherDefinition(
             "a rows object was built for other fields or another number of shards");
       }

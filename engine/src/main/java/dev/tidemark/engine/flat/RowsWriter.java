@@ -9,6 +9,7 @@ import dev.tidemark.engine.SealedRow;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.RowLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -163,7 +164,7 @@ final class RowsWriter {
         offsets[part] = Math.toIntExact(body.getFirst().size());
       }
     }
-    int layout = RowsHeader.layoutOf(spec, spec.fields().size());
+    int layout = RowLayout.of(spec).digest();
     int last = offsets.length - 1;
     var header = new RowsHeader(format, layout, newestSeal, starts, Arrays.copyOf(offsets, last));
     var out = ByteBuffer.allocate(Math.addExact(header.length(), offsets[last]));

@@ -77,12 +77,7 @@ final class Rehearsal implements Planner.Io {
     CollectionSpec spec = state.spec();
     var write = new Call.Write("rehearsal", 0, catalog.token());
     planner.call(
-        new Call.Append(
-            spec.name(),
-            spec.id(),
-            spec.edition(),
-            write,
-            List.of(new ShardLines(0, new byte[1], 1, 0, 0, 0))),
+        Call.Append.of(spec, write, List.of(new ShardLines(0, new byte[1], 1, 0, 0, 0))),
         new Responder<>() {
           @Override
           public void reply(Call.Saved value) {

@@ -113,6 +113,10 @@ class TailOutageTest {
       write(writer, 10);
       assertOnlyTheLogHasThem(writer);
       cli(cluster).ok("backup", backup);
+      assertThat(
+              new Http(cluster.url()).get(Revised.path(SHOP) + "/versions/saved/pieces").status())
+          .as("a listing that would lack them")
+          .isEqualTo(503);
 
       var http = new Http(cluster.url());
       int padded = 0;
@@ -120,6 +124,9 @@ class TailOutageTest {
       Http.Reply reply = http.post(rows, padding(padded));
       while (reply.status() == 200) {
         assertThat(++padded).as("writes that were taken").isLessThan(1_000);
+        // A write behind several that are not served yet could be refused for that alone.
+        writer.client.search(
+            SHOP, Writer.everyRow().minChange(reply.json().path("change").asLong()).build());
         reply = http.post(rows, padding(padded));
       }
       assertThat(reply.json().at("/error/retryable").asBoolean()).as(reply.body()).isTrue();

@@ -31,9 +31,6 @@ class TraceTest {
   private static final long DELAY_MS = 1_000;
   private static final int BULK_ROWS = 5_000;
 
-  /** Just too many for a tail entry. */
-  private static final int SEALED_ROWS = 2_400;
-
   private static LocalCluster cluster;
   private static TidemarkClient client;
 
@@ -112,8 +109,9 @@ class TraceTest {
 
   @Test
   void aSlowWayToTheWorkerIsNetwork() {
-    ChangeTrace trace =
-        traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, SEALED_ROWS);
+    Revised.openDraft(new Http(cluster.url()), Revised.path("shop"));
+    ChangeTrace trace = traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, 1);
+    client.admin().drop("shop/idle");
     assertThat(longest(trace)).as("%s", trace).isEqualTo("network w1");
   }
 

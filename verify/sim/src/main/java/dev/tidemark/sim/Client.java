@@ -170,12 +170,8 @@ final class Client extends Peer {
     CollectionSpec spec = rules.spec();
     long id = rows.getFirst().write();
     call(
-        new Call.Append(
-            spec.name(),
-            spec.id(),
-            spec.edition(),
-            new Call.Write("write-" + id, id, null),
-            SimLines.of(rows, spec.shards())),
+        Call.Append.of(
+            spec, new Call.Write("write-" + id, id, null), SimLines.of(rows, spec.shards())),
         saved -> saved(write, id, saved),
         why -> {
           if (why.code() == ErrorCode.LOG_FULL) {

@@ -321,6 +321,13 @@ public final class CallRules {
           spec.name()
               + " was published or rolled back since these objects were built; fetch the build rules and build again");
     }
+    // A catalog that has gone on without the end of its log may have lost a field.
+    if (call.layout() != null && !call.layout().suits(spec)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          spec.name()
+              + " no longer has the fields that these objects were built for; fetch the build rules and build again");
+    }
     return Optional.empty();
   }
 

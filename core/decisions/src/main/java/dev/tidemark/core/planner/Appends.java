@@ -37,9 +37,9 @@ record Appends(PlannerState planner, Tails tails) {
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    // An edition only ever gains fields, so lines that suited any of its definitions suit the
-    // newest.
-    if (call.collectionId() != spec.id() || call.edition() != spec.edition()) {
+    if (call.collectionId() != spec.id()
+        || call.edition() != spec.edition()
+        || !call.layout().suits(spec)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "these lines were checked for another definition");
     }

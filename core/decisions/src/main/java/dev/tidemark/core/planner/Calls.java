@@ -292,7 +292,8 @@ final class Calls {
           } catch (TidemarkException refusal) {
             outcome.refused().accept(refusal);
           }
-        });
+        },
+        outcome.refused());
   }
 
   private static Version version(CollectionState state, long number) {

@@ -107,6 +107,8 @@ final class Lifecycle {
   }
 
   CollectionRuntime setIndex(CollectionRuntime runtime, String field, IndexSettings settings) {
+    runtime.jobs().flushes().want(); // Its copies would have to build the whole tail again.
+
     requireNoOpening(runtime);
     IndexSettings old = runtime.state().spec().indexes().get(field);
     if (old == null || old.getClass() != settings.getClass()) {

@@ -5,10 +5,13 @@ import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.status.Statuses;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TailSpan;
+import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The reads that wait for a collection's tail: a status for its count of rows, and a listing for
@@ -60,7 +63,7 @@ final class TailReads {
   }
 
   /** Runs {@code answer} once current's segments have all the writes that are in service now. */
-  void whenFlushed(CollectionRuntime runtime, Runnable answer) {
+  void whenFlushed(CollectionRuntime runtime, Runnable answer, Consumer<TidemarkException> late) {
     long length = runtime.state().tail().length();
     BooleanSupplier isReady =
         () -> {
@@ -70,7 +73,22 @@ final class TailReads {
     if (!isReady.getAsBoolean()) {
       runtime.jobs().flushes().want();
     }
-    await(runtime, isReady, FLUSH_MS, answer);
+    await(
+        runtime,
+        isReady,
+        FLUSH_MS,
+        () -> {
+          if (isReady.getAsBoolean()) {
+            answer.run();
+          } else {
+            late.accept(
+                new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "the newest small writes of "
+                        + runtime.name()
+                        + " are in no segment yet; that needs a worker and the store"));
+          }
+        });
   }
 
   private void await(

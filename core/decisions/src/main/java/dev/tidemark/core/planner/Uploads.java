@@ -56,7 +56,8 @@ final class Uploads {
         call.external(),
         call.edition(),
         call.job(),
-        call.dropsDeletes());
+        call.dropsDeletes(),
+        call.layout());
   }
 
   private Call.Write asLatest(String collection, Call.Write write) {

@@ -12,6 +12,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.RowLayout;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.StoredObject;
@@ -309,19 +310,28 @@ public sealed interface Call<R> {
       boolean external,
       long edition,
       @Nullable JobId job,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropsDeletes)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropsDeletes,
+      @Nullable RowLayout layout)
       implements Call<Saved> {
     /** For a collection that has never been published or rolled back. */
     public Submit(
         String collection, long collectionId, List<Write> writes, Change change, boolean external) {
-      this(collection, collectionId, writes, change, external, 0, null, false);
+      this(collection, collectionId, writes, change, external, 0, null, false, null);
     }
 
     /** Of a change that was built for {@code spec}. */
     public static Submit of(
         CollectionSpec spec, List<Write> writes, Change change, boolean external) {
       return new Submit(
-          spec.name(), spec.id(), writes, change, external, spec.edition(), null, false);
+          spec.name(),
+          spec.id(),
+          writes,
+          change,
+          external,
+          spec.edition(),
+          null,
+          false,
+          RowLayout.of(spec));
     }
 
     /** Whether it saves a write whose objects are in the store, and not in the log. */
@@ -334,12 +344,13 @@ public sealed interface Call<R> {
     public Submit by(ToPeer.Work work) {
       var id = new JobId(work.term(), work.id());
       return new Submit(
-          collection, collectionId, writes, change, external, edition, id, dropsDeletes);
+          collection, collectionId, writes, change, external, edition, id, dropsDeletes, layout);
     }
 
     /** The same, saying whether it lacks what {@link BuildRules#keepsDeletes} would have kept. */
     public Submit droppingDeletes(boolean drops) {
-      return new Submit(collection, collectionId, writes, change, external, edition, job, drops);
+      return new Submit(
+          collection, collectionId, writes, change, external, edition, job, drops, layout);
     }
 
     @Override
@@ -350,11 +361,21 @@ public sealed interface Call<R> {
 
   /**
    * Saves a small write as an entry of its collection's tail. It is refused with LOG_FULL if the
-   * tail cannot take it and a seal may, and with CONFLICT if it was checked for another edition.
+   * tail cannot take it and a seal may, and with CONFLICT if it was checked for another definition.
    */
   record Append(
-      String collection, long collectionId, long edition, Write write, List<ShardLines> lines)
+      String collection,
+      long collectionId,
+      long edition,
+      RowLayout layout,
+      Write write,
+      List<ShardLines> lines)
       implements Call<Saved> {
+    /** Of lines that were checked for {@code spec}. */
+    public static Append of(CollectionSpec spec, Write write, List<ShardLines> lines) {
+      return new Append(spec.name(), spec.id(), spec.edition(), RowLayout.of(spec), write, lines);
+    }
+
     @Override
     public Class<Saved> replyType() {
       return Saved.class;

@@ -100,7 +100,7 @@ public final class TailWriter {
           new Outcome<>(
               lines ->
                   io.call(
-                      new Call.Append(spec.name(), spec.id(), spec.edition(), write.write(), lines),
+                      Call.Append.of(spec, write.write(), lines),
                       new Outcome<>(outcome.done(), refused)),
               refused));
     }

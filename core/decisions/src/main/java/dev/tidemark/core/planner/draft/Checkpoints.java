@@ -49,6 +49,12 @@ public final class Checkpoints {
           "a collection keeps at most " + MAX_NAMED + " named checkpoints; delete one first");
     }
     long lack = lack(state, name);
+    if (lack > 0 && lack <= state.tail().all().heapBytes()) {
+      runtime.jobs().flushes().want();
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "the coordinators have room for this checkpoint only once its small writes are in the store");
+    }
     if (lack > 0) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,

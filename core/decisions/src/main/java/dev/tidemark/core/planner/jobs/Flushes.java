@@ -32,7 +32,7 @@ import java.util.Optional;
  * a base version, so entries that are in service stay until one of these holds:
  *
  * <ul>
- *   <li>they fill a segment, or have waited for a minute;
+ *   <li>they fill a segment, or have waited for ten minutes;
  *   <li>they take more than their share of the coordinators' or a node's room;
  *   <li>something waits for them as segments: a compaction, a draft, a listing or a later seal;
  *   <li>their writers have paused, and they are enough of the collection to matter to its waste and
@@ -43,7 +43,9 @@ import java.util.Optional;
  * and be merged with later deletes.
  */
 public final class Flushes {
-  private static final long MAX_AGE_MS = 60_000;
+  /** A tail that gets a write every three seconds then costs an upload for each two hundred. */
+  private static final long MAX_AGE_MS = 600_000;
+
   private static final long MAX_ROWS = 16_384;
 
   /** No tail is flushed for its share of a room before it has this much. */

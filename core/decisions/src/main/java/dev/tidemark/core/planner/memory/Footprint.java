@@ -93,7 +93,12 @@ public final class Footprint {
       long bytes = PATCHED_COPIES * patchedRows(1, collection.allShards(), state.spec().indexes());
       patchCharge = new PatchCharge(state.newest(), collection.backlog(), state.spec(), bytes);
     }
-    return patchCharge.bytes();
+    return Math.max(patchCharge.bytes(), PATCHED_COPIES * patchedInTail(1));
+  }
+
+  /** What so many patches give if they meet the tail's longest lines, with their indexes. */
+  private long patchedInTail(double count) {
+    return 2 * collection.state().tail().all().bytesOfLongest(count);
   }
 
   /** Takes the creator's word, for some time, on what one copy will grow to. */
@@ -318,10 +323,15 @@ public final class Footprint {
         .sum();
   }
 
-  /** By how much the room for the patches that wait would grow under other index settings. */
+  /**
+   * What other index settings need at once: more room for the patches that wait, and room to build
+   * the tail again beside itself.
+   */
   long morePatchRoom(Map<String, IndexSettings> wanted, ShardSet placed) {
     List<Content> patches = waitingPatches();
-    return PATCHED_COPIES * patchEstimate(patches, placed, wanted) - patchRoom(patches, placed);
+    return PATCHED_COPIES * patchEstimate(patches, placed, wanted)
+        - patchRoom(patches, placed)
+        + TailAdmission.WORST_CASE * tail.of(placed);
   }
 
   /** The room to keep for a seal's patches. */
@@ -349,7 +359,7 @@ public final class Footprint {
       added +=
           its == 0 ? 0 : PatchedSizes.addedBy(content) * (its / PatchedSizes.patchesIn(content));
     }
-    return patchedRows(patches, placed, wanted) + (long) added;
+    return Math.max(patchedRows(patches, placed, wanted), patchedInTail(patches)) + (long) added;
   }
 
   /**

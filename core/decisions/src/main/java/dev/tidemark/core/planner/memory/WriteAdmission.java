@@ -239,8 +239,8 @@ public final class WriteAdmission {
       if (more > 0 && missing > 0 && counts(replica.node())) {
         throw new TidemarkException(
             ErrorCode.NO_ROOM,
-            ("node %s may lack %d bytes to index the patches that wait by these settings; try again"
-                    + " once they are served. If this lasts, pause the patches")
+            ("node %s may lack %d bytes to index the newest writes by these settings; try again"
+                    + " shortly. If this lasts, pause the patches")
                 .formatted(replica.node().id(), missing));
       }
     }
