@@ -16,7 +16,7 @@ import java.util.List;
 public record TailEntry(
     long change, long age, long stretch, long patchCharge, List<ShardLines> lines) {
   /** A copy keeps the lines, and builds their rows and indexes beside them. */
-  private static final int CHARGE_PER_BYTE = 4;
+  public static final int CHARGE_PER_BYTE = 4;
 
   /** The heap of the objects around one shard's lines. */
   private static final int HEADER_BYTES = 128;
@@ -30,7 +30,7 @@ public record TailEntry(
     return bytes;
   }
 
-  /** About what a copy takes for some of its lines, until a node has measured that. */
+  /** About what a copy usually takes for some of its lines. */
   public long chargeOf(ShardLines some) {
     return HEADER_BYTES
         + (long) CHARGE_PER_BYTE * some.bytes().length

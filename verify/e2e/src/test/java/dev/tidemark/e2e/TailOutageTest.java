@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.core.catalog.LogRoom;
+import dev.tidemark.core.write.Sealer;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -144,6 +145,34 @@ class TailOutageTest {
       cli(fresh).ok("restore", backup);
       Eventually.holds(
           () -> assertThat(client.search(SHOP, Writer.everyRow().build()).total()).isEqualTo(11));
+    }
+  }
+
+  @Test
+  void aNodeThatATailHasFilledServesAllThatWasAcknowledged() {
+    try (LocalCluster cluster = Clusters.named("tail-full").nodes(1).memory(16 << 20).start();
+        var writer = new Writer(cluster)) {
+      var http = new Http(cluster.url());
+      String rows = Revised.path(SHOP) + "/rows";
+      cluster.process("w1").kill();
+      int padded = 0;
+      while (Backlog.sum(cluster.nodes(), "tidemark_resident_bytes") < 10 << 20) {
+        String row = padding(padded++);
+        writer.client.search(
+            SHOP,
+            Writer.everyRow()
+                .minChange(Revised.read(() -> http.post(rows, row)).path("change").asLong())
+                .build());
+      }
+
+      // A seal now overtakes a tail for which the node has no room twice.
+      cluster.process("w1").start();
+      String large = "{\"id\": \"large\"}" + " ".repeat(Sealer.SMALL_BYTES);
+      long change = Revised.read(() -> http.post(rows, large)).path("change").asLong();
+
+      assertThat(
+              writer.client.search(SHOP, SearchRequest.builder().minChange(change).build()).total())
+          .isEqualTo(padded + 1);
     }
   }
 

@@ -336,8 +336,8 @@ final class Extensions<S> implements SliceOwner<S> {
       long bytes = tail.entries.heapBytes(base, flushed, longest.reach);
       for (Piece piece : longest.patched) {
         // The rows of patches need their room again, for the base that has their flush.
-        bytes +=
-            base.patched.contains(piece) ? 0 : piece.content().charge() * (piece.id() < 0 ? 2 : 1);
+        int times = piece.id() >= 0 ? 1 : base.patched.contains(piece) ? 0 : 2;
+        bytes += times * piece.content().charge();
       }
       news.add(
           new TailProgress.Built(

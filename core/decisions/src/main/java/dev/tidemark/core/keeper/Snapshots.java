@@ -277,6 +277,12 @@ final class Snapshots<S> implements SliceOwner<S> {
     if (snapshot.base != null) {
       snapshot.patchedSegments.or(snapshot.base.patchedSegments);
     }
+    // No room is kept for building the entries that a seal overtakes a second time.
+    snapshot.lender = span.hasEntries() ? collection.tail.longestLike(snapshot) : null;
+    if (snapshot.lender != null) {
+      snapshot.patchedSegments.or(
+          claims.claim(snapshot.spec, snapshot.lender.patched, snapshot.purpose));
+    }
     snapshot.state = State.OPENING;
     replica.opening = snapshot;
     opening = Stream.concat(opening.stream(), Stream.of(snapshot)).toList();
@@ -350,7 +356,7 @@ final class Snapshots<S> implements SliceOwner<S> {
 
   /** Lets go of the patched rows that an open has left behind. */
   private void keepPatched() {
-    if (account.patchedBytes > 0) {
+    if (account.patchedBytes + collection.tail.account.patchedBytes > 0) {
       keepClaims();
     }
   }

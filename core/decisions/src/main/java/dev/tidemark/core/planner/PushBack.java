@@ -75,7 +75,12 @@ final class PushBack {
     if (hasTooMany(runtime.replicas(), onlyDeletes)) {
       return Optional.of(waiting(runtime));
     }
-    return onlyDeletes ? Optional.empty() : beforeBuilding(runtime);
+    if (onlyDeletes) {
+      return Optional.empty();
+    }
+    return runtime.jobs().flushes().isOutrun()
+        ? Optional.of(inDebt(runtime))
+        : beforeBuilding(runtime);
   }
 
   private static boolean hasTooMany(ReplicaSet collection, boolean onlyDeletes) {

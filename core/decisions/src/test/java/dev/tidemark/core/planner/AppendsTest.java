@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  * nothing is flushed.
  */
 class AppendsTest {
-  private static final int LARGE_ROWS = 20;
+  private static final int LARGE_ROWS = 5;
 
   private final Rig rig = new Rig();
   private int writes;
@@ -70,6 +70,15 @@ class AppendsTest {
     appendLargeRows();
 
     assertThat(refusal(new Call.SetIndex("shop", "title", new IndexSettings.Text("english"))))
+        .isEqualTo(ErrorCode.NO_ROOM);
+  }
+
+  @Test
+  void entriesThatNoNodeHasMeasuredKeepTheirRoomFromOtherWrites() {
+    appendLargeRows();
+    rig.create("other", 1, 1);
+
+    assertThat(refusal(rig.submit("other", rig.seal("other", 24 * Rig.MB))))
         .isEqualTo(ErrorCode.NO_ROOM);
   }
 

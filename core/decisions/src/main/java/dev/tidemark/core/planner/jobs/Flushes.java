@@ -58,6 +58,10 @@ public final class Flushes {
   private static final long LEAST_PAUSE_MS = 300;
 
   private static final long LONGEST_PAUSE_MS = 3_000;
+
+  /** A tail may be so many of its ledgers' steps ahead of its flushes. */
+  private static final int MAX_STEPS_AHEAD = 4;
+
   private static final long NONE = Long.MAX_VALUE;
 
   private final PlannerState planner;
@@ -74,6 +78,11 @@ public final class Flushes {
   /** The entries up to this change are due, whatever has become of the cause. */
   private long wanted;
 
+  /** How far the tail was flushed at the last look, and until when that counts as progress. */
+  private long flushed;
+
+  private long flowingUntil;
+
   public Flushes(
       PlannerState planner,
       ReplicaSet collection,
@@ -85,6 +94,7 @@ public final class Flushes {
     this.compaction = compaction;
     this.footprint = footprint;
     this.ledgers = ledgers;
+    flushed = collection.state().current().tail().flushed();
     oldestAt = collection.state().tail().entries().isEmpty() ? NONE : collection.now();
   }
 
@@ -103,6 +113,10 @@ public final class Flushes {
   /** Those that could start now. */
   List<Job> jobs(List<Job> running) {
     CollectionState state = collection.state();
+    if (flushed != state.current().tail().flushed()) {
+      flushed = state.current().tail().flushed();
+      flowingUntil = collection.now() + Timing.STALL_MS;
+    }
     if (state.tail().entries().isEmpty()
         && state.checkpoints().isEmpty()
         && state.opening() == null) {
@@ -201,6 +215,21 @@ public final class Flushes {
               / Math.min(tails, replica.node().replicas().size());
       if (footprint.tail().of(replica.activeShards()) > Math.max(LEAST_SHARE_BYTES, most)) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether writers are far ahead of flushes that do get through, and so should wait for them. */
+  public boolean isOutrun() {
+    if (collection.now() >= flowingUntil
+        || collection.state().tail().all().charge() < LEAST_SHARE_BYTES) {
+      return false;
+    }
+    for (ReplicaState replica : collection.replicas()) {
+      if (footprint.tail().of(replica.activeShards())
+          > MAX_STEPS_AHEAD * ledgers.of(replica.node()).step()) {
+        return isLarge();
       }
     }
     return false;

@@ -48,6 +48,9 @@ public final class Footprint {
   /** Another analyzer can multiply an index by about this much. */
   private static final int REBUILT_GROWTH = 10;
 
+  /** The same for a tail's whole charge, of which its indexes are about a third. */
+  private static final int TAIL_REBUILT = 4;
+
   /**
    * A patched row is kept twice: as its node built it, and for the compaction that stores it, which
    * is one step however many rows it has. With no room for that, a node that patches had filled
@@ -331,7 +334,7 @@ public final class Footprint {
     List<Content> patches = waitingPatches();
     return PATCHED_COPIES * patchEstimate(patches, placed, wanted)
         - patchRoom(patches, placed)
-        + TailAdmission.WORST_CASE * tail.of(placed);
+        + TAIL_REBUILT * tail.of(placed);
   }
 
   /** The room to keep for a seal's patches. */

@@ -12,24 +12,26 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Charges a small write to its nodes by an estimate. If all of them have ample room at this very
- * moment, that needs no reservation, no eviction and no pass. Otherwise {@link WriteAdmission}
- * decides: by the estimate if the write is too small for its error to matter, and else once a
- * worker has built it as a seal.
+ * Charges a small write to its nodes at the most that it could take. If all of them have ample room
+ * at this very moment, that needs no reservation, no eviction and no pass. Otherwise {@link
+ * WriteAdmission} decides: by that same charge if the write is too small for its excess to matter,
+ * and else once a worker has built it as a seal.
  */
 public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
-  /** Text whose words all differ can take this many times its estimate. */
-  public static final int WORST_CASE = 3;
 
-  /** So many writes at their worst fit between two of a ledger's lines. */
+  /** So many slight writes fit between two of a ledger's lines. */
   private static final int SLIGHT_PER_STEP = 16;
+
+  /** What an entry adds to one whole copy. */
+  public long chargeOf(TailEntry entry) {
+    return footprint.tail().added(entry, collection.allShards());
+  }
 
   /** The segment that an entry counts as, if it is slight on each of its nodes. */
   public Optional<Content> asSegment(TailEntry entry) {
     for (ReplicaState replica : collection.replicas()) {
-      long doubtful =
-          SLIGHT_PER_STEP * entry.charge() + footprint.tail().unmeasured(replica.placedShards());
-      if (WORST_CASE * doubtful > ledgers.of(replica.node()).step()) {
+      if (SLIGHT_PER_STEP * footprint.tail().added(entry, replica.placedShards())
+          > ledgers.of(replica.node()).step()) {
         return Optional.empty();
       }
     }
@@ -37,7 +39,8 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
     for (ShardLines lines : entry.lines()) {
       shards = shards.union(ShardSet.of(lines.shard()));
     }
-    var object = new StoredObject("", 0, entry.heapBytes(), 0, null, entry.charge());
+    var object =
+        new StoredObject("", 0, entry.heapBytes(), 0, null, footprint.tail().added(entry, shards));
     return Optional.of(new Content(shards, entry.rows(), 0, object, List.of()));
   }
 
@@ -47,11 +50,10 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
     for (ReplicaState replica : collection.replicas()) {
       ShardSet shards = replica.placedShards();
       covered = covered.union(shards);
-      long charge = entry.chargeOf(shards);
+      long charge = footprint.tail().added(entry, shards);
       if (charge > 0
           && WriteAdmission.counts(replica.node())
-          && WORST_CASE * charge + (WORST_CASE - 1) * footprint.tail().unmeasured(shards)
-              > ledgers.of(replica.node()).roomForTails()) {
+          && charge > ledgers.of(replica.node()).roomForTails()) {
         return false;
       }
     }
@@ -59,9 +61,9 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
       return false;
     }
     for (ReplicaState replica : collection.replicas()) {
-      long loaded = entry.chargeOf(replica.activeShards());
+      long loaded = footprint.tail().added(entry, replica.activeShards());
       boolean optional = replica.share().optional() > 0;
-      long kept = optional ? 0 : entry.chargeOf(replica.placedShards());
+      long kept = optional ? 0 : footprint.tail().added(entry, replica.placedShards());
       ledgers
           .of(replica.node())
           .add(replica, new Share(loaded, 0, loaded, optional ? loaded : 0, kept, 0, 0, 0));

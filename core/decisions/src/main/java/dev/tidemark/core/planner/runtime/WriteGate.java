@@ -91,7 +91,7 @@ public final class WriteGate {
    * @throws TidemarkException with NO_ROOM if it does not fit
    */
   public boolean admit(String key, TailEntry entry, boolean onlyDeletes) {
-    if (!quota.allows(TailAdmission.WORST_CASE * entry.charge())) {
+    if (!quota.allows(tail.chargeOf(entry))) {
       return false;
     }
     if (last == null && tail.tryAdmit(entry)) {
