@@ -1,6 +1,7 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ShardSet;
@@ -9,16 +10,16 @@ import java.util.Map;
 
 /** Checks that no length of a tail is promoted before some node has each shard's part of it. */
 final class LengthCheck {
-  private record Feed(String node, String collection) {}
+  private record Feed(Session session, String collection) {}
 
   private record Shard(String collection, int index) {}
 
   private final Map<Feed, ShardSet> feeds = new HashMap<>();
   private final Map<Shard, Long> received = new HashMap<>();
 
-  void commanded(String node, ToPeer.Command command) {
+  void commanded(ToPeer.Command command) {
     for (TailNews news : command.tails()) {
-      var feed = new Feed(node, news.collection());
+      var feed = new Feed(command.session(), news.collection());
       if (news instanceof TailNews.Begin begin) {
         feeds.put(feed, begin.shards());
       } else if (news instanceof TailNews.Entries entries) {

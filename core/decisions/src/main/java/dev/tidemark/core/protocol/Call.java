@@ -340,11 +340,13 @@ public sealed interface Call<R> {
           && (external || !change.objects().stream().allMatch(StoredObject::inLog));
     }
 
-    /** The same, as the result of a job. */
+    /**
+     * The same, as the result of a job. This leader chose its layout, which may be a checkpoint's.
+     */
     public Submit by(ToPeer.Work work) {
       var id = new JobId(work.term(), work.id());
       return new Submit(
-          collection, collectionId, writes, change, external, edition, id, dropsDeletes, layout);
+          collection, collectionId, writes, change, external, edition, id, dropsDeletes, null);
     }
 
     /** The same, saying whether it lacks what {@link BuildRules#keepsDeletes} would have kept. */
