@@ -50,6 +50,15 @@ class OldDiskCheckTest {
         .isPresent();
   }
 
+  @Test
+  void soDoesALengthOfTheTailOnABaseThatTheLogHas() {
+    long current = logged();
+    var base = new ReplicaReport.Pin(1, current);
+
+    assertThat(lossShownByANodeWith(current, base, current)).isEmpty();
+    assertThat(lossShownByANodeWith(current, base, current + 1)).isPresent();
+  }
+
   private long logged() {
     return catalog.collection("shop").orElseThrow().counters().version();
   }
@@ -58,27 +67,19 @@ class OldDiskCheckTest {
     return lossShownByANodeWith(version, null);
   }
 
-  private Optional<String> lossShownByANodeWith(long version, ReplicaReport.@Nullable Pin served) {
+  private Optional<String> lossShownByANodeWith(long version, ReplicaReport.@Nullable Pin base) {
+    return lossShownByANodeWith(version, base, base == null ? 0 : base.version());
+  }
+
+  private Optional<String> lossShownByANodeWith(
+      long version, ReplicaReport.@Nullable Pin base, long served) {
     var check = new OldDiskCheck();
     check.planning(catalog.image());
     List<SliceId> ready = List.of(new SliceId(ShardSet.of(0), version));
     var holding =
         new ReplicaReport(
-            "shop",
-            ready,
-            List.of(),
-            List.of(),
-            List.of(),
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            served,
-            List.of(),
-            List.of(),
-            List.of(),
-            served == null ? 0 : served.version());
+            "shop", ready, List.of(), List.of(), List.of(), 0, 0, 0, 0, List.of(), base, List.of(),
+            List.of(), List.of(), served);
     return check.lossShownBy(
         "n1",
         new FromPeer.Report(

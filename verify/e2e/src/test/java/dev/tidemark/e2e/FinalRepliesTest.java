@@ -3,12 +3,15 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.Headers;
+import dev.tidemark.core.write.Sealer;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.WriteToken;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,15 +58,26 @@ class FinalRepliesTest {
     return healthy.post(path + "/search", search).ok().at("/hits/0/row/n").asLong();
   }
 
-  /** Small writes go to one worker first, so each has a turn at being the paused one. */
+  /**
+   * A node refuses a small bad write by itself, so these are just large enough for a worker. Each
+   * draws its first worker, so it takes several to leave a twin in the paused one.
+   */
   @Test
   void aRefusedWriteIsNotSavedByItsTwinOnceItHasBecomeValid() {
     String path = create("refused");
     for (LocalProcess worker : cluster.processes(Role.WORKER)) {
-      String line = "{\"id\": \"a\", \"n\": 1, \"%s\": 1}".formatted(worker.id());
+      String line =
+          "{\"id\": \"a\", \"n\": 1, \"%s\": 1%s}"
+              .formatted(worker.id(), " ".repeat(Sealer.SMALL_BYTES));
       worker.pause();
-      Eventually.holds(
-          () -> assertThat(healthy.post(path + "/rows", line).status()).isEqualTo(400));
+      Runnable refused =
+          () ->
+              Eventually.holds(
+                  () -> assertThat(healthy.post(path + "/rows", line).status()).isEqualTo(400));
+      Stream.generate(() -> CompletableFuture.runAsync(refused, Thread::startVirtualThread))
+          .limit(8)
+          .toList()
+          .forEach(CompletableFuture::join);
       healthy.put(path + "/fields/" + worker.id(), "{\"type\": \"long\"}").ok();
       worker.resume();
 

@@ -32,9 +32,11 @@ final class CallsRun {
   private final List<SimRelay> relays = new ArrayList<>();
   private final Map<String, WriteToken> tokens = new HashMap<>();
   private final double withToken;
+  private final boolean tails;
   private boolean healed;
 
-  CallsRun(long seed) {
+  CallsRun(long seed, boolean tails) {
+    this.tails = tails;
     dice = new Dice(seed);
     withToken = dice.pick(List.of(0.0, 0.5, 1.0));
     sim = new Simulation(dice, new PlannerSettings(10_000, EPOCH_MS, 512 * MB));
@@ -44,7 +46,7 @@ final class CallsRun {
     for (int i = 1; i <= 2; i++) {
       sim.addNode(1_024 * MB);
       sealers.add(sim.join(new SimSealer(sim, "sealer" + i)));
-      relays.add(sim.join(new SimRelay(sim, "relay" + i, sealers)));
+      relays.add(sim.join(new SimRelay(sim, "relay" + i, sealers, tails)));
     }
     sim.addWorker();
     sim.clock.run(300);

@@ -29,6 +29,9 @@ final class Convergence {
   static final long SERVE_MS = 120_000;
   static final long FREE_MS = 60_000;
 
+  /** A minute for an entry to grow old, and one for its flush. */
+  private static final long FLUSH_MS = 120_000;
+
   private final Simulation sim;
 
   Convergence(Simulation sim) {
@@ -44,6 +47,7 @@ final class Convergence {
           String reason = unsettled();
           return reason != null ? reason : unsettledByStatus();
         });
+    boolean hadTails = unflushed() != null;
     var searches = new ArrayList<SimSearch>();
     for (CollectionState state : sim.log.catalog.collections()) {
       if (DraftName.isStage(state.spec().name())) {
@@ -64,6 +68,19 @@ final class Convergence {
                 .map(s -> s.entry + " to answer for " + s.collection + ": " + s.refusal)
                 .findFirst()
                 .orElse(null));
+    if (hadTails) {
+      sim.await(FLUSH_MS, this::unflushed);
+      sim.await(FREE_MS, this::unsettled);
+    }
+  }
+
+  /** Only once no tail is left can {@link #holdsOnly} tell a leak from a part of one. */
+  private @Nullable String unflushed() {
+    return sim.log.catalog.collections().stream()
+        .filter(state -> !state.tail().entries().isEmpty())
+        .map(state -> state.spec().name() + " to flush its tail")
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isDiscardedDraft(String name) {

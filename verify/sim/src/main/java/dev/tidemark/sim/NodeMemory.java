@@ -136,9 +136,16 @@ final class NodeMemory {
     }
   }
 
+  /** The lines of tail entries count too, and not only when the node reports. */
+  void holdsLines(long lineBytes) {
+    if (bytes + lineBytes > node.budgetBytes()) {
+      throw breach(Kind.BUDGET, "holds " + (bytes + lineBytes) + " bytes of " + node.budgetBytes());
+    }
+  }
+
   void reported(Memory memory, long lineBytes) {
-    if (memory.residentBytes() != bytes + lineBytes
-        || memory.residentBytes() > node.budgetBytes()) {
+    holdsLines(lineBytes);
+    if (memory.residentBytes() != bytes + lineBytes) {
       throw breach(Kind.BUDGET, "reports " + memory + " but holds " + bytes + " bytes");
     }
   }

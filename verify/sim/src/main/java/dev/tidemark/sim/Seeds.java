@@ -28,8 +28,10 @@ public final class Seeds {
     TAILS,
     /** A {@link PackedRun}. */
     PACKED,
-    /** A {@link CallsRun}. */
-    CALLS
+    /** A {@link CallsRun} whose writes all go to workers, where small ones share seals. */
+    CALLS,
+    /** A {@link CallsRun} whose small writes go to tails. */
+    TAIL_CALLS
   }
 
   /** A loaded seed costs about as much as fifty of the others. */
@@ -60,8 +62,8 @@ public final class Seeds {
 
   /** The same, for any kind of run. */
   public static Outcome run(long seed, Kind kind, @Nullable Consumer<String> tracer) {
-    if (kind == Kind.CALLS) {
-      var run = new CallsRun(seed);
+    if (kind == Kind.CALLS || kind == Kind.TAIL_CALLS) {
+      var run = new CallsRun(seed, kind == Kind.TAIL_CALLS);
       return run(seed, run.sim, run::run, tracer);
     }
     if (kind == Kind.LOADED || (kind == Kind.USUAL && seed % LOADED_EVERY == LOADED_EVERY - 1)) {

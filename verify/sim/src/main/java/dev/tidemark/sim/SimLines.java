@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 /** The model's form of a small write's lines. Each is about as long as a real one. */
 final class SimLines {
   private static final int HEAD_BYTES = 4 * Integer.BYTES + 2 * Long.BYTES;
+  private static final List<Row.Kind> KINDS = List.of(Row.Kind.values());
 
   private SimLines() {}
 
@@ -54,7 +55,7 @@ final class SimLines {
       out.putInt(end)
           .putInt(row.id())
           .putInt(row.count())
-          .putInt(List.of(Row.Kind.values()).indexOf(row.kind()));
+          .putInt(KINDS.indexOf(row.kind()));
       out.putLong(row.write()).putLong(row.revision()).position(end);
     }
     return out.array();
@@ -70,7 +71,7 @@ final class SimLines {
             Row.written(
                 in.getInt(),
                 in.getInt(),
-                Row.Kind.values()[in.getInt()],
+                KINDS.get(in.getInt()),
                 in.getLong(),
                 in.getLong());
         rows.add(row.as(row.mark(), seal));

@@ -96,6 +96,7 @@ final class SimNode extends Peer {
   void advance() {
     life().link.update();
     keeper().advance(nowMs());
+    memory().holdsLines(keeper().lineBytes());
     entry().advance(nowMs());
   }
 

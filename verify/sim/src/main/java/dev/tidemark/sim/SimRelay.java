@@ -24,13 +24,16 @@ final class SimRelay extends Peer {
   private static final long HEDGE_MS = 1_000;
 
   private final List<SimSealer> sealers;
+  private final boolean appends;
   private long ranMs;
   private TailWriter writer = new TailWriter();
   private Hindsight known = newHindsight();
 
-  SimRelay(Simulation sim, String name, List<SimSealer> sealers) {
+  /** Unless it {@code appends}, small writes go to workers too, as they do beside a draft. */
+  SimRelay(Simulation sim, String name, List<SimSealer> sealers, boolean appends) {
     super(sim, name);
     this.sealers = sealers;
+    this.appends = appends;
   }
 
   private Hindsight newHindsight() {
@@ -114,7 +117,7 @@ final class SimRelay extends Peer {
         (token, ended) -> {
           var identity = new Call.Write(arrival.key(), rows.getFirst().write(), token);
           var batch = new SimSealer.Batch(collection, identity, rows);
-          if (SimLines.isSmall(rows)) {
+          if (appends && SimLines.isSmall(rows)) {
             append(batch, ended);
           } else {
             seal(batch, ended);

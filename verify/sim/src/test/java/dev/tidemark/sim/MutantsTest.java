@@ -75,6 +75,17 @@ class MutantsTest {
   }
 
   @Test
+  void neverFlushingAQuietTail() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            "planner/jobs/Flushes.java",
+            "collection.now() - oldestAt >= MAX_AGE_MS",
+            "false");
+    assertFails(mutant.run(Trials.TailSeeds.class), "to flush its tail");
+  }
+
+  @Test
   void answeringFromAShorterTail() throws Exception {
     var mutant =
         new Mutant(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SeedsTest {
   @Test
@@ -23,12 +25,13 @@ class SeedsTest {
     assertThat(failures).as("replay one with: tidemark simulate --trace --seed SEED").isEmpty();
   }
 
-  @Test
-  void lateAndRepeatedCallsUndoNothing() {
+  @ParameterizedTest
+  @EnumSource(names = {"CALLS", "TAIL_CALLS"})
+  void lateAndRepeatedCallsUndoNothing(Seeds.Kind kind) {
     Seeds.run(
         0,
         40,
-        Seeds.Kind.CALLS,
+        kind,
         4,
         outcome -> assertThat(outcome.failure()).as("seed %d", outcome.seed()).isNull());
   }

@@ -35,6 +35,17 @@ class TokenMutantsTest {
   }
 
   @Test
+  void anAppendThatIgnoresItsKeyAndToken() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            "planner/Appends.java",
+            "CallRules.earlier(planner.catalog(), spec, call.write())",
+            "Optional.empty()");
+    assertThat(mutant.run(Trials.TailCallSeeds.class)).containsPattern("LATE_CALL|saved twice");
+  }
+
+  @Test
   void withoutFencesACallThatWasGivenUpTakesEffect() throws Exception {
     assertCaught(RULES, "firstGood > token.revision()", "false", "after its fence");
   }

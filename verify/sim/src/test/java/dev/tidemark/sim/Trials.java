@@ -41,6 +41,13 @@ final class Trials {
     }
   }
 
+  static final class TailCallSeeds implements Supplier<String> {
+    @Override
+    public String get() {
+      return seeds(Seeds.Kind.TAIL_CALLS);
+    }
+  }
+
   static final class PatchSeeds implements Supplier<String> {
     @Override
     public String get() {

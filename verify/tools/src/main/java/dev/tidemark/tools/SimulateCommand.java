@@ -50,7 +50,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--patches", description = "As --drafts, with patches and revisions too.")
   boolean patches;
 
-  @Option(names = "--tails", description = "Small writes go to tails, beside all of the above.")
+  @Option(
+      names = "--tails",
+      description = "Small writes go to tails. Give it alone, or with --calls.")
   boolean tails;
 
   @Option(
@@ -81,11 +83,13 @@ final class SimulateCommand implements Callable<Integer> {
       measure(out);
       return 0;
     }
-    if (Stream.of(loaded, packed, calls, drafts, patches, tails).filter(given -> given).count()
+    if (Stream.of(loaded, packed, calls, drafts, patches, tails && !calls)
+            .filter(given -> given)
+            .count()
         > 1) {
       throw new ParameterException(
           command.commandLine(),
-          "give only one of --loaded, --packed, --calls, --drafts, --patches and --tails");
+          "give only one of --loaded, --packed, --calls, --drafts, --patches and --tails, or else --calls with --tails");
     }
     Seeds.Kind kind =
         loaded
@@ -93,7 +97,7 @@ final class SimulateCommand implements Callable<Integer> {
             : packed
                 ? Seeds.Kind.PACKED
                 : calls
-                    ? Seeds.Kind.CALLS
+                    ? (tails ? Seeds.Kind.TAIL_CALLS : Seeds.Kind.CALLS)
                     : drafts
                         ? Seeds.Kind.DRAFTS
                         : patches
