@@ -51,6 +51,17 @@ class FinalRepliesTest {
     Eventually.holds(() -> node.post(path + "/rows", line).ok());
   }
 
+  private static void sendBadWrites(String path, String line) {
+    Runnable refused =
+        () ->
+            Eventually.holds(
+                () -> assertThat(healthy.post(path + "/rows", line).status()).isEqualTo(400));
+    Stream.generate(() -> CompletableFuture.runAsync(refused, Thread::startVirtualThread))
+        .limit(8)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
   /** Row a, once all that has been saved is served. */
   private static long valueIn(String path) {
     long saved = healthy.get(path).ok().get("saved").asLong();
@@ -69,15 +80,9 @@ class FinalRepliesTest {
       String line =
           "{\"id\": \"a\", \"n\": 1, \"%s\": 1%s}"
               .formatted(worker.id(), " ".repeat(Sealer.SMALL_BYTES));
+      sendBadWrites(path, line); // A connection that is opened in the pause would carry nothing.
       worker.pause();
-      Runnable refused =
-          () ->
-              Eventually.holds(
-                  () -> assertThat(healthy.post(path + "/rows", line).status()).isEqualTo(400));
-      Stream.generate(() -> CompletableFuture.runAsync(refused, Thread::startVirtualThread))
-          .limit(8)
-          .toList()
-          .forEach(CompletableFuture::join);
+      sendBadWrites(path, line);
       healthy.put(path + "/fields/" + worker.id(), "{\"type\": \"long\"}").ok();
       worker.resume();
 

@@ -19,10 +19,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Rows that were acknowledged from the log survive without the store. The workers cannot reach it,
- * so no flush can put them there, and the nodes' disks are wiped.
+ * so no flush can put them there, and the nodes' disks are wiped. Beside a draft the log holds them
+ * as seals, and otherwise as tail entries.
  */
 class TailOutageTest {
   private static final String SHOP = Writer.COLLECTION;
@@ -45,7 +48,10 @@ class TailOutageTest {
         .start();
   }
 
-  private static void cutOffTheStore(LocalCluster cluster) {
+  private static void cutOffTheStore(LocalCluster cluster, boolean drafted) {
+    if (drafted) {
+      Revised.openDraft(new Http(cluster.url()), Revised.path(SHOP));
+    }
     for (LocalProcess worker : cluster.processes(Role.WORKER)) {
       worker.setFaults(NO_STORE);
 
@@ -64,20 +70,31 @@ class TailOutageTest {
     IntStream.range(0, rows).forEach(_ -> writer.write());
   }
 
-  private static double tailBytes(LocalCluster cluster) {
-    return Backlog.sum(List.of(cluster.process("c1")), "tidemark_coordinator_tail_bytes");
+  /** The trail that is kept for a draft has each seal too, so the gauge counts seals twice. */
+  private static double bytesInLog(LocalCluster cluster, boolean drafted) {
+    List<LocalProcess> member = List.of(cluster.process("c1"));
+    return drafted
+        ? Backlog.sum(member, "tidemark_coordinator_logged_bytes") / 2
+        : Backlog.sum(member, "tidemark_coordinator_tail_bytes");
   }
 
-  private static void assertOnlyTheLogHasThem(Writer writer) {
+  private static void assertOnlyTheLogHasThem(Writer writer, boolean drafted) {
     writer.writeAndFindAll();
-    assertThat(writer.client.admin().status(SHOP).segments()).isZero();
+    if (drafted) {
+      assertThat(writer.client.admin().currentPieces(SHOP).rowPieces())
+          .isNotEmpty()
+          .allMatch(piece -> piece.content().rows().inLog());
+    } else {
+      assertThat(writer.client.admin().status(SHOP).segments()).isZero();
+    }
   }
 
-  @Test
-  void theyOutliveEveryProcessAndAnOldOrEmptyCoordinatorDisk() throws Exception {
+  @ParameterizedTest(name = "beside a draft: {0}")
+  @ValueSource(booleans = {false, true})
+  void theyOutliveEveryProcessAndAnOldOrEmptyCoordinatorDisk(boolean drafted) throws Exception {
     try (LocalCluster cluster = start("logged-disks");
         var writer = new Writer(cluster)) {
-      cutOffTheStore(cluster);
+      cutOffTheStore(cluster, drafted);
       write(writer, 5);
       LocalProcess old = cluster.process("c1");
       old.pause();
@@ -89,7 +106,7 @@ class TailOutageTest {
       cluster.nodes().forEach(LocalProcess::wipe);
       old.restoreDisk(scratch.resolve("old"));
       startAll(cluster);
-      assertOnlyTheLogHasThem(writer);
+      assertOnlyTheLogHasThem(writer, drafted);
 
       // Each in turn, so that in the end every copy of the rows has come by snapshot.
       for (LocalProcess coordinator : cluster.processes(Role.COORDINATOR)) {
@@ -101,23 +118,24 @@ class TailOutageTest {
       cluster.killAll();
       cluster.nodes().forEach(LocalProcess::wipe);
       startAll(cluster);
-      assertOnlyTheLogHasThem(writer);
+      assertOnlyTheLogHasThem(writer, drafted);
     }
   }
 
-  @Test
-  void aBackupHasThemAndPastTheBoundWritersWaitForTheStore() {
+  @ParameterizedTest(name = "beside a draft: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBackupHasThemAndPastTheBoundWritersWaitForTheStore(boolean drafted) {
     String backup = scratch.resolve("backup").toString();
     try (LocalCluster cluster = start("logged-outage");
         var writer = new Writer(cluster)) {
-      cutOffTheStore(cluster);
+      cutOffTheStore(cluster, drafted);
       write(writer, 10);
-      assertOnlyTheLogHasThem(writer);
+      assertOnlyTheLogHasThem(writer, drafted);
       cli(cluster).ok("backup", backup);
       assertThat(
               new Http(cluster.url()).get(Revised.path(SHOP) + "/versions/saved/pieces").status())
           .as("a listing that would lack them")
-          .isEqualTo(503);
+          .isEqualTo(drafted ? 200 : 503);
 
       var http = new Http(cluster.url());
       int padded = 0;
@@ -131,11 +149,13 @@ class TailOutageTest {
         reply = http.post(rows, padding(padded));
       }
       assertThat(reply.json().at("/error/retryable").asBoolean()).as(reply.body()).isTrue();
-      assertThat(tailBytes(cluster)).isBetween(BOUND / 2, BOUND);
+      double bound = drafted ? LogRoom.COLLECTION_BYTES : BOUND;
+      assertThat(bytesInLog(cluster, drafted)).as(reply.body()).isBetween(bound / 2, bound);
 
       cluster.processes(Role.WORKER).forEach(worker -> worker.setFaults(FaultPlan.NONE));
       Eventually.holds(
-          () -> assertThat(tailBytes(cluster)).isLessThan(LogRoom.COLLECTION_BYTES / 2.0));
+          () ->
+              assertThat(bytesInLog(cluster, drafted)).isLessThan(LogRoom.COLLECTION_BYTES / 2.0));
       writer.writeAndFindAll();
       var all = SearchRequest.builder().build();
       assertThat(writer.client.search(SHOP, all).total()).isEqualTo(writer.rows() + padded);

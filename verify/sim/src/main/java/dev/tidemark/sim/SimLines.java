@@ -52,10 +52,7 @@ final class SimLines {
     var out = ByteBuffer.allocate(rows.stream().mapToInt(SimLines::lengthOf).sum());
     for (Row row : rows) {
       int end = out.position() + lengthOf(row);
-      out.putInt(end)
-          .putInt(row.id())
-          .putInt(row.count())
-          .putInt(KINDS.indexOf(row.kind()));
+      out.putInt(end).putInt(row.id()).putInt(row.count()).putInt(KINDS.indexOf(row.kind()));
       out.putLong(row.write()).putLong(row.revision()).position(end);
     }
     return out.array();
@@ -69,11 +66,7 @@ final class SimLines {
         int end = in.getInt();
         Row row =
             Row.written(
-                in.getInt(),
-                in.getInt(),
-                KINDS.get(in.getInt()),
-                in.getLong(),
-                in.getLong());
+                in.getInt(), in.getInt(), KINDS.get(in.getInt()), in.getLong(), in.getLong());
         rows.add(row.as(row.mark(), seal));
         in.position(end);
       }
