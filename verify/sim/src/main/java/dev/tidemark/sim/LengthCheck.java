@@ -7,23 +7,28 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ShardSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Checks that no length of a tail is promoted before some node has each shard's part of it. */
 final class LengthCheck {
-  private record Feed(Session session, String collection) {}
+  /** A node ignores a straggler from an earlier session, which must not end its present feed. */
+  private record Feed(String node, Session session, String collection) {}
 
   private record Shard(String collection, int index) {}
 
-  private final Map<Feed, ShardSet> feeds = new HashMap<>();
+  /** The shards of each feed, from the command that began it. */
+  private final Map<Feed, TreeMap<Long, ShardSet>> feeds = new HashMap<>();
+
   private final Map<Shard, Long> received = new HashMap<>();
 
-  void commanded(ToPeer.Command command) {
+  void commanded(String node, ToPeer.Command command) {
     for (TailNews news : command.tails()) {
-      var feed = new Feed(command.session(), news.collection());
+      var feed = new Feed(node, command.session(), news.collection());
+      var begun = feeds.computeIfAbsent(feed, _ -> new TreeMap<>(Map.of(-1L, ShardSet.EMPTY)));
       if (news instanceof TailNews.Begin begin) {
-        feeds.put(feed, begin.shards());
+        begun.put(command.sequence(), begin.shards());
       } else if (news instanceof TailNews.Entries entries) {
-        feeds.getOrDefault(feed, ShardSet.EMPTY).stream()
+        begun.floorEntry(command.sequence()).getValue().stream()
             .forEach(
                 shard ->
                     received.merge(

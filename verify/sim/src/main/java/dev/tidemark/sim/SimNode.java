@@ -87,7 +87,7 @@ final class SimNode extends Peer {
     super.receive(from, message);
     if (message instanceof ToPeer.Command command) {
       sim.barrier.commanded(command);
-      sim.lengths.commanded(command);
+      sim.lengths.commanded(name, command);
     }
     keeper().receive(from.name, message);
   }

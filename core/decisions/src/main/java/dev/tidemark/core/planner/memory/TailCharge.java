@@ -20,7 +20,7 @@ public final class TailCharge {
   private static final int WORTH_RECORDING = 8;
 
   /** Chinese text whose words all differ takes fifteen times its length. */
-  private static final int MOST_PER_BYTE = 20;
+  static final int MOST_PER_BYTE = 20;
 
   /** A row has a place in each column, with a value or without. */
   private static final int MOST_PER_FIELD = 8;
