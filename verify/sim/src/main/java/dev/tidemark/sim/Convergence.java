@@ -29,8 +29,8 @@ final class Convergence {
   static final long SERVE_MS = 120_000;
   static final long FREE_MS = 60_000;
 
-  /** A minute for an entry to grow old, and one for its flush. */
-  private static final long FLUSH_MS = 120_000;
+  /** Ten minutes for an entry to grow old, and one for its flush. */
+  private static final long FLUSH_MS = 660_000;
 
   private final Simulation sim;
 
