@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Bugs
 
-[`bugs`](bugs) has a file for each bug that was found in 0.4.0 or in the fixes for it: who found it, how it showed, its cause, and its fix or why it is open. All were found by models.
+[`bugs`](bugs) has a file for each bug that was found in 0.4.0 or since: who found it, how it showed, its cause, and its fix or why it is open. All were found by models.
 
 ## Versions and the barrier
 
@@ -60,13 +60,15 @@ Each entry records one design decision: the problem, the options with their numb
 - [When two cells have one name](two-cells-one-name.md): refuse before a restore, and let the operator choose after one.
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
 - [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
+- [Feature levels, and how a change is gated](feature-levels.md): two releases side by side.
+- [Handing the lead over](handing-over.md): a leader that stops or is killed costs no election timeout.
 
 ## Writes
 
 - [One token on every changing call](write-tokens.md) †: no late call undoes a later one. See [A reply is final, and a name says which one it means](final-replies.md).
 - [A reply is final, and a name says which one it means](final-replies.md): fences, keys and breaks in history.
 - [Upload epochs carry both the sweep and idempotency](receipts-and-epochs.md) †: how long keys and uploads count.
-- [Small seals in the log](small-seals-in-the-log.md) †: taking the store off a small write's path.
+- [Small seals in the log](small-seals-in-the-log.md) †: taking the store off a small write's path. See [A small write is an entry in a tail](the-tail.md).
 - [The path of a small seal, hop by hop](the-path-of-a-small-seal.md) †: where its time and CPU go, and what each step gained. See [The hops of a small seal](the-hops-of-a-small-seal.md).
 - [The hops of a small seal](the-hops-of-a-small-seal.md): the floor, the hops that stay, and the targets that were missed.
 - [Emptying the log of 12,000 collections](emptying-the-log.md): room for each collection, and where one group saturates.
@@ -85,6 +87,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Types that leave room for tomorrow's file](types-for-tomorrow.md): import takes the wide type, and reads conventions from the file.
 - [A condition is saved as it was written](conditions-as-written.md): days as ranges, and when a delete by filter may run under another type.
 - [One job replays many deletes by filter](replaying-deletes.md): a publish whose cost grew with their square, and where old revisions go.
+- [A small write is an entry in a tail](the-tail.md): a version as a base and a length, and charging without credit.
 
 ## The object store
 
@@ -97,6 +100,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recording which store, and which backup](recorded-identity.md): a mark in the store, and descent in the catalog.
 - [Putting back one object of a lost file](restoring-lost-objects.md): side files that reads fall back to.
 - [Finding a lost file early, and mending only what is lost](finding-a-loss-early.md): probes of queued files, and rebuilding one index.
+- [One cache, with ranges, parts and peers](the-object-cache.md): moving segments of 512 MB, fetching ahead of room, and a node that returns.
 
 ## The engine
 
@@ -113,6 +117,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Typos, forms, synonyms and sizes that work together](composed-expansions.md): how expansions compose, and revisions of analyzers.
 - [A query loosens by counts that it takes itself](loosening-in-rounds.md): why the summary decides no match, and what that costs.
 - [Graphs without a second copy of the vectors](vectors-once.md) †: our own HNSW layout.
+- [A query at every keystroke of a large catalogue](searching-while-typing.md): matching from the rarest word, and one dictionary for typos.
+- [Broad filters and facets without a visit to each row](broad-filters-and-facets.md): masks, walks in order, and ordinals that segments share.
+- [Sketches from 128 dimensions, and vectors in 8 bits](smaller-vectors.md): what each saves, and how recall is kept in tight clusters.
 
 ## The query node
 
@@ -146,6 +153,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The launcher, local clusters and start-up time](launcher-and-start-up.md) †: builds that never change.
 - [A manual that starts from tasks](a-manual-from-tasks.md): what stayed in the docs, and where each tuning rule is.
 - [A launcher for many machines, and what the machines did to it](many-machines-launcher.md): one topology file, and why the first runs timed the machines.
+- [One codec, which two releases can share](one-codec.md): Protocol Buffers' wire format with Java records as the schema, against CBOR, Kryo and Fory.
 
 ## Checking
 
@@ -164,6 +172,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A review of the layout](layout-review.md) †: a model reads the code.
 - [The independent checks of 0.5.0](independent-check-0.5.0.md): what testers found in 0.4.0 and in its fixes, and the leads.
 - [The manual's exceptions and disagreements](exceptions-and-disagreements.md): which of 0.4.0's are gone, stand or are open.
+- [Spin models of the tail](models-of-the-tail.md): six counterexamples to the design, and the rules of what was built.
+- [Running CI's steps side by side](ci-side-by-side.md): where its time went, and what may overlap.
 
 ## Measurements
 
@@ -174,3 +184,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Comparing with OpenSearch](opensearch.md): making the comparison fair.
 - [The figures of 0.3.0](figures-0.3.0.md) †: every table of that release.
 - [The figures of 0.2.0](figures-of-0.2.0.md) †: every table of that release.
+- [Measuring small writes with `prices`](measuring-prices.md): a generator on event loops, a judge of racing patches, and what 0.5.0 holds.
