@@ -13,7 +13,7 @@ import java.util.Objects;
  * The start of a rows object, which says where its parts are. {@code docs/engines.md} gives the
  * formats.
  *
- * @param layout as {@link #layoutOf}
+ * @param layout the digest of its {@link dev.tidemark.model.RowLayout}
  * @param starts the first row of each shard, and the row count
  * @param parts where each part starts, counted from the end of the header
  */

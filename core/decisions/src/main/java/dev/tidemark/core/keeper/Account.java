@@ -23,6 +23,9 @@ final class Account {
   /** The part of its resident bytes that is patched rows. */
   long patchedBytes;
 
+  /** The same with the parts of its tail, which the planner charges with the tail. */
+  long builtBytes;
+
   /**
    * How long its loads have gone without a byte, over those that were given up. If compaction
    * replaced each hung object within the time that makes a stall, none would ever be reported
@@ -46,7 +49,8 @@ final class Account {
     freeing += resident.state == Resident.State.FREEING ? sign : 0;
     if (resident.state.charged()) {
       residentBytes += charge;
-      patchedBytes += resident.patched ? charge : 0;
+      patchedBytes += resident.patched && !resident.ofTail ? charge : 0;
+      builtBytes += resident.patched ? charge : 0;
       switch (resident.state.leaving() ? Purpose.SUPERSEDED : resident.purpose) {
         case CURRENT -> currentBytes += charge;
         case NEXT -> nextBytes += charge;

@@ -200,7 +200,7 @@ final class Extensions<S> implements SliceOwner<S> {
 
   @Override
   public void built(PinnedSnapshot<S> extension, Piece piece) {
-    piece.content().objects().forEach(object -> tail.ledger.built(base.spec, tail.account, object));
+    tail.ledger.built(extension, tail.account, piece);
     claim(extension, List.of(piece));
   }
 

@@ -60,6 +60,9 @@ final class Resident {
   /** Whether this node built it, from patches. */
   boolean patched;
 
+  /** Whether what the node built it from are lines of the tail. */
+  boolean ofTail;
+
   State state = State.GONE;
   Purpose purpose = Purpose.SUPERSEDED;
 

@@ -105,9 +105,16 @@ final class ResidentLedger {
   }
 
   /** Enters patched rows that are charged and in memory already. A claim must follow. */
-  void built(CollectionSpec spec, Account account, StoredObject object) {
+  void built(PinnedSnapshot<?> opening, Account account, Piece piece) {
+    // Segments of patched rows have negative ids.
+    boolean ofTail = piece.id() >= 0 && !opening.entries().isEmpty();
+    piece.content().objects().forEach(object -> built(opening.spec, account, object, ofTail));
+  }
+
+  private void built(CollectionSpec spec, Account account, StoredObject object, boolean ofTail) {
     var resident = new Resident(spec, object, account, serial++);
     resident.patched = true;
+    resident.ofTail = ofTail;
     residents.put(object, resident);
     move(resident, State.LOADED);
   }

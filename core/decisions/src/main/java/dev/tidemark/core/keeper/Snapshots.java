@@ -312,7 +312,7 @@ final class Snapshots<S> implements SliceOwner<S> {
 
   @Override
   public void built(PinnedSnapshot<S> opening, Piece patched) {
-    patched.content().objects().forEach(object -> ledger.built(opening.spec, account, object));
+    ledger.built(opening, account, patched);
     opening.patchedSegments.or(claims.claim(opening.spec, List.of(patched), opening.purpose));
   }
 
@@ -356,7 +356,7 @@ final class Snapshots<S> implements SliceOwner<S> {
 
   /** Lets go of the patched rows that an open has left behind. */
   private void keepPatched() {
-    if (account.patchedBytes + collection.tail.account.patchedBytes > 0) {
+    if (account.builtBytes + collection.tail.account.builtBytes > 0) {
       keepClaims();
     }
   }

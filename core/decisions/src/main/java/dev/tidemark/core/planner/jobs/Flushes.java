@@ -59,6 +59,9 @@ public final class Flushes {
 
   private static final long LONGEST_PAUSE_MS = 3_000;
 
+  /** A trickle has paused only after so many of its usual gaps. */
+  private static final int GAPS_IN_A_PAUSE = 10;
+
   /** A tail may be so many of its ledgers' steps ahead of its flushes. */
   private static final int MAX_STEPS_AHEAD = 4;
 
@@ -190,8 +193,15 @@ public final class Flushes {
         || first
             <= Math.max(wanted, Math.max(state.counters().rewrite(), state.current().through()))
         || !planner.catalog().draftsOf(collection.name()).isEmpty()
-        || (quietMs >= Math.clamp(newestAt - oldestAt, LEAST_PAUSE_MS, LONGEST_PAUSE_MS)
-            && matters());
+        || (quietMs >= pauseMs() && matters());
+  }
+
+  private long pauseMs() {
+    long wroteMs = Math.max(0, newestAt - oldestAt);
+    long usualGapMs = wroteMs / collection.state().tail().entries().size();
+    return Math.max(
+        Math.clamp(wroteMs, LEAST_PAUSE_MS, LONGEST_PAUSE_MS),
+        Math.min(usualGapMs, LONGEST_PAUSE_MS) * GAPS_IN_A_PAUSE);
   }
 
   /** Says quickly whether the tail has grown enough to be flushed. */

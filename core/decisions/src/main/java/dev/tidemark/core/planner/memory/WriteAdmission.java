@@ -240,7 +240,7 @@ public final class WriteAdmission {
         throw new TidemarkException(
             ErrorCode.NO_ROOM,
             ("node %s may lack %d bytes to index the newest writes by these settings; try again"
-                    + " shortly. If this lasts, pause the patches")
+                    + " once they are served and stored. If this lasts, pause the patches")
                 .formatted(replica.node().id(), missing));
       }
     }
