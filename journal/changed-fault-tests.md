@@ -671,3 +671,7 @@ We took the token's revision and expiry out of `CallRules`. Both changed cases o
 | `soak`'s trends, the auditor, the search guard, the steps of `.ci/run` | Moved, with the same limits. |
 
 The cases of `DiskCacheTest` and `KeptInputsTest`, and `DownloadTest`'s late file, went to the object cache's tests. They were not compared one by one.
+
+### A hint that moved the dice
+
+`GrowingRewriteTest.meanwhileTheNodesCanBeEmptied` began to fail at 020ccde2, while it loaded its rows and before any fault. That commit added a hint which simulated nodes ignore, but whose delay on the network was one more draw. Compaction then cut the same rows into 58 segments, whose overhead left the last batch 25,643 bytes short on a node of 16 MB. The simulator now drops the hint, so every scenario has the draws that it had in 0.5.0. The other order of events is still possible: how much a tiny node takes depends on how its segments happen to be cut.

@@ -25,7 +25,7 @@ The hard part is that nobody has built the write yet. The first form booked four
 
 ## What went wrong
 
-- A tail was first flushed after a minute. At one write in three seconds for each collection, that alone is 0.05 uploads a write, and 0.07 were measured. The age is now ten minutes.
+- A tail was first flushed after a minute. At one write in three seconds for each collection, that alone is 0.05 uploads a write, and 0.07 were measured. With an age of ten minutes it was still 0.053, since each gap of three seconds counted as a pause. A pause is now ten of the writers' usual gaps, and the figure is below 0.01.
 - The simulator found that a full compaction which waited for a flush kept a lost index from being rebuilt, in 3 of 850 seeds. Chaos found that `explain` listed a copy's own parts, which differ between copies of one version.
 - A model that aimed at the code found [six faults](bugs) that no random run had met, TAIL-3 to TAIL-8. Four were memory that a node needed and the planner had not kept. The simulator's nodes build a tail as one part of a known size, so it could not see them.
 

@@ -6,4 +6,4 @@
 
 **Cause.** The base with that seal built the overtaken entries again, beside the parts that the node already had.
 
-**Fix.** The base takes those parts over, and writers wait once they are far ahead of the flushes (`TailOutageTest`).
+**Fix.** The base takes those parts over, and they do not count as patched rows, which are charged twice. Writers wait once they are far ahead of the flushes (`TailOutageTest`).

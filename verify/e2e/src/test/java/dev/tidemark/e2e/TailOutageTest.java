@@ -193,6 +193,12 @@ class TailOutageTest {
       assertThat(
               writer.client.search(SHOP, SearchRequest.builder().minChange(change).build()).total())
           .isEqualTo(padded + 1);
+      Eventually.holds(
+          () ->
+              assertThat(
+                      Backlog.sum(
+                          cluster.processes(Role.COORDINATOR), "tidemark_coordinator_tail_bytes"))
+                  .isZero());
     }
   }
 

@@ -237,6 +237,10 @@ final class SimCoordinator extends SimProcess {
 
     @Override
     public void send(String to, ToPeer message) {
+      if (message instanceof ToPeer.Prefetch) {
+        return; // A simulated node has no use for this hint, and its delay would shift every later
+        // draw.
+      }
       if (message instanceof ToPeer.Command command) {
         // What a deposed planner hears does not keep its successor from finding a node silent.
         if (sim.log.leader == SimCoordinator.this) {
