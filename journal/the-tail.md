@@ -29,6 +29,10 @@ The hard part is that nobody has built the write yet. The first form booked four
 - The simulator found that a full compaction which waited for a flush kept a lost index from being rebuilt, in 3 of 850 seeds. Chaos found that `explain` listed a copy's own parts, which differ between copies of one version.
 - A model that aimed at the code found [six faults](bugs) that no random run had met, TAIL-3 to TAIL-8. Four were memory that a node needed and the planner had not kept. The simulator's nodes build a tail as one part of a known size, so it could not see them.
 
+## On full nodes
+
+`prices` with whole rows, on three nodes that began 84% full and took 1,500 writes a second, passed its guards in one run of 30 s on a busy machine. But it made 343 uploads for each 1,000 writes. Compaction lets dead rows settle at about 93% of a node, and tails may use only what is left below 94%, so each is flushed at its least size. Tails and dead rows should share that room by what each saves.
+
 ## What still goes the old way
 
 Writes beside a draft, and those whose exact size decides whether they fit, are still built by a worker as [small seals in the log](small-seals-in-the-log.md). So that path has not been deleted.

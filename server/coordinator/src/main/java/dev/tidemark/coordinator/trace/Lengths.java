@@ -29,7 +29,8 @@ final class Lengths {
   }
 
   void promoted(long length, Append append) {
-    rounds.subMap(Math.min(promoted, length), length).clear(); // Steps towards it, or abandoned.
+    // These were steps towards it, or were abandoned.
+    rounds.subMap(Math.min(promoted, length), false, length, false).clear();
     promoted = length;
     rounds.computeIfAbsent(length, _ -> new Round(length, append.at())).promotion = append;
   }
