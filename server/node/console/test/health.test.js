@@ -68,7 +68,10 @@ test("a collection that is over its quota says so until the quota goes", async (
 test("a slow write is listed first, and its trace opens on a click", async (t) => {
   await client.create("slow", { shards: 2, fields: { title: "keyword" } });
   const faults = join(cluster.dir, "faults", "w1.json");
-  await writeFile(faults, JSON.stringify({ store: "p50_ms=1500,p99_ms=1501" }));
+  // On a busy machine an earlier write can take seconds too.
+  const { changes } = await (await fetch(`${url}/v1/changes/slow`)).json();
+  const ms = 1500 + Math.ceil(changes[0]?.total_ms ?? 0);
+  await writeFile(faults, JSON.stringify({ store: `p50_ms=${ms},p99_ms=${ms + 1}` }));
   const page = await open(t, "feed");
   await page.getByText("found in version").waitFor();
   const change = await client.write("slow", products(1000));
