@@ -31,7 +31,16 @@ The hard part is that nobody has built the write yet. The first form booked four
 
 ## On full nodes
 
-`prices` with whole rows, on three nodes that began 84% full and took 1,500 writes a second, passed its guards in one run of 30 s on a busy machine. But it made 343 uploads for each 1,000 writes. Compaction lets dead rows settle at about 93% of a node, and tails may use only what is left below 94%, so each is flushed at its least size. Tails and dead rows should share that room by what each saves.
+`prices` with whole rows, on three nodes that began 84% full and took 1,500 writes a second, passed its guards in one run of 30 s on a busy machine. But it made 343 uploads for each 1,000 writes. Compaction lets dead rows settle at about 93% of a node, and tails may use only what is left below 94%, so each is flushed at its least size. Making compaction keener three steps earlier did not help: the nodes reached 96%, and freshness p99 was a minute. We believe that its outputs took the room, and did not trace that.
+
+With the real mix of patches the tail gains nothing on such nodes. These are single runs of 30 s, each beside 0.5.0 on one busy machine:
+
+| writes a second | 0.5.0: freshness p99, uploads for 1,000 | the tail |
+| --- | --- | --- |
+| 300 | 26 ms, 596 | 30 ms, 997 |
+| 600 | 6.8 s, 505 | 33 s, 671 (6.6 s in a later run) |
+
+At 600 both collapse into `no_room`. A patched row is charged twice beside the row that it hides, until a compaction has rewritten its segment. Neither keener compaction nor a tenth of the charge for the tail's longest line prevented that.
 
 ## What still goes the old way
 
