@@ -68,7 +68,7 @@ final class ImportCommand implements Callable<Integer> {
       names = "--clear",
       paramLabel = "FIELD",
       split = ",",
-      description = "Let the rows erase a field's values, though the file has no column for it.")
+      description = "Let any number of rows erase a field's values by leaving it out.")
   List<String> cleared = new ArrayList<>();
 
   @Mixin PublishOptions publishing;

@@ -2,11 +2,11 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** An import erases no field that its input has no column for, unless it is told to. */
+/** An import erases no field that its input mostly leaves out, unless it is told to. */
 class ImportErasureTest {
   private static final AtomicInteger NAMES = new AtomicInteger();
   private static final String TITLES = "id,title\nbare,Ash\nstocked,Elm\n";
@@ -124,14 +124,67 @@ class ImportErasureTest {
   }
 
   @Test
-  @KnownBug(id = "CLI-35", fails = "the stock is kept")
   void oneJsonRowWithTheFieldDoesNotLetAllOthersEraseIt() throws IOException {
     String titles =
         lines(50, "{\"id\":\"p%d\",\"title\":\"Ash\"}\n")
             + "{\"id\":\"stocked\",\"title\":\"Elm\"}\n";
-    cli.run("import", shop, file(titles + "{\"id\":\"new\",\"stock\":1}\n"));
+    cli.fails("import", shop, file(titles + "{\"id\":\"new\",\"stock\":1}\n"));
 
     assertThat(row("stocked").has("stock")).as("the stock is kept").isTrue();
+  }
+
+  @Test
+  void norDoManyNewRowsOrAFewKnownOnes() throws IOException {
+    cli.ok("import", shop, file("id,stock\n" + lines(5, "p%d,3\n")));
+    String titles = lines(5, "{\"id\":\"p%d\",\"title\":\"Ash\"}\n");
+    String known = "{\"id\":\"stocked\",\"title\":\"Elm\",\"stock\":1}\n";
+    String xml = lines(5, "<b><id>p%d</id><title>Ash</title></b>");
+
+    for (String text :
+        List.of(
+            lines(1_500, "{\"id\":\"new%d\",\"stock\":1}\n") + titles,
+            known + titles,
+            titles + known.repeat(9),
+            "<a>" + xml + "<b><id>new</id><stock>1</stock></b></a>")) {
+      assertThat(cli.fails("import", shop, file(text))).contains("\"p0\"", "--clear stock");
+    }
+    assertThat(row("p0")).hasToString("{\"stock\":3}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOptionalFieldMovesToOtherRowsWithARemarkHoweverLateTheyCome(boolean piped)
+      throws Exception {
+    String titles = lines(1_100, "{\"id\":\"p%d\",\"title\":\"Ash\"}\n");
+    cli.ok("import", shop, file(titles));
+    Path rows =
+        file(
+            "{\"id\":\"stocked\",\"title\":\"Elm\"}\n"
+                + titles
+                + "{\"id\":\"bare\",\"title\":\"Elm\",\"stock\":1}\n");
+    Path log = dir.resolve("log");
+    Process run =
+        Cli.process(
+                log,
+                "import",
+                shop,
+                piped ? "-" : rows.toString(),
+                "--url=" + Clusters.shared().url())
+            .redirectInput(rows.toFile())
+            .start();
+
+    assertThat(run.waitFor()).isZero();
+    assertThat(log).content().containsOnlyOnce("leave out stock lose their values there: 1 ");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+  }
+
+  @Test
+  void aNullErasesItsFieldOrAllOfItsObjectWithNoFlag() throws IOException {
+    String name = shop + "-nested";
+    cli.ok("import", name, file("{\"id\":\"a\",\"stock\":1,\"offer\":{\"price\":2}}"));
+    cli.ok("import", name, file("{\"id\":\"a\",\"stock\":null,\"offer\":null}"));
+
+    assertThat(cli.json("search", name, "--id=a").at("/hits/0/row")).hasToString("{}");
   }
 
   private JsonNode row(String id) {

@@ -1,6 +1,5 @@
 package dev.tidemark.cli.imports;
 
-import dev.tidemark.api.Limits;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -34,18 +33,15 @@ public final class Import {
    * only the first rows can be checked now, so the rest are as they come.
    */
   public void keepValuesOf(String existing, RowSource source, CollectionSpec spec) {
-    var check = new ErasureCheck(client, existing, source::leavesOut, Limits.MAX_IDS);
-    if (check.isNeeded()) {
-      source.peek(spec, line -> check.add(line, _ -> {}));
-      check.flush(_ -> {});
-    }
-    watchStream(existing, source);
+    var check = new ErasureCheck(client, existing, source, batchRows);
+    check.compareAhead(spec);
+    streamCheck = source.isStream() ? check : null;
   }
 
   /** Has a stream's rows checked as they come, even if it has every field that exists so far. */
   public void watchStream(String collection, RowSource source) {
     if (source.isStream()) {
-      streamCheck = new ErasureCheck(client, collection, source::leavesOut, batchRows);
+      streamCheck = new ErasureCheck(client, collection, source, batchRows);
     }
   }
 

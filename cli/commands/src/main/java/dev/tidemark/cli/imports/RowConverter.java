@@ -31,23 +31,21 @@ final class RowConverter {
   private final Guesses guesses;
   private final Consumer<String> doubts;
   private final Map<String, FieldValues> fields = new LinkedHashMap<>();
-  private final Set<String> filledByWholeRows;
+  private final Set<String> filledByWholeRows = new HashSet<>();
   private final RepeatedIds ids = new RepeatedIds();
   private final RepeatedIds patched = new RepeatedIds();
   private Columns columns;
   private RowParser parser;
+  private Set<String> lastNamed = Set.of();
   private boolean hasWholeRows;
   private long totalLine;
   private long pointLine;
 
-  /** It adds to {@code filledByWholeRows} each field for which a whole row has a column. */
   RowConverter(
       CollectionSpec spec,
       ReadOptions options,
       Supplier<Conventions> conventions,
-      Set<String> filledByWholeRows,
       Consumer<String> doubts) {
-    this.filledByWholeRows = filledByWholeRows;
     this.options = options;
     this.guesses = new Guesses(conventions);
     this.doubts = doubts;
@@ -107,9 +105,10 @@ final class RowConverter {
       }
       var filled = new HashSet<String>();
       Row row = parser.row(id, valuesOf(raw, uses, filled));
+      Set<String> named = namedBy(raw, uses, filled);
       if (!patch && !delete) {
         hasWholeRows = true;
-        filledByWholeRows.addAll(filled);
+        filledByWholeRows.addAll(named);
       }
       var edit =
           new Edit(
@@ -117,7 +116,7 @@ final class RowConverter {
               patch && raw.nullsAreWritten() ? emptiedBy(raw, uses) : List.of(),
               revisionOf(raw),
               List.of());
-      Line line = Line.of(raw.line(), (delete ? Row.deleteOf(id) : row).with(edit));
+      Line line = Line.of(raw.line(), (delete ? Row.deleteOf(id) : row).with(edit), named);
       if (line.json().length > Limits.MAX_ROW_BYTES) {
         throw Checks.bad("a row takes at most " + Limits.MAX_ROW_BYTES + " bytes");
       }
@@ -213,6 +212,25 @@ final class RowConverter {
       throw Checks.bad("\"_revision\" must be a whole number from 0, of up to 18 digits");
     }
     return revision == null ? Edit.NO_REVISION : Long.parseLong(text);
+  }
+
+  /** A null in place of an object names all its keys. Like rows in a run share one set. */
+  private Set<String> namedBy(RawRow raw, Map<String, Columns.Use> uses, Set<String> filled) {
+    if (raw.nullsAreWritten()) {
+      raw.values()
+          .forEach(
+              (column, value) -> {
+                String field =
+                    value == null ? Objects.requireNonNull(uses.get(column)).field() : null;
+                if (field != null && !fields.containsKey(field)) {
+                  filled.addAll(columns.fieldsWithin(column));
+                }
+              });
+    }
+    if (!filled.equals(lastNamed)) {
+      lastNamed = Set.copyOf(filled);
+    }
+    return lastNamed;
   }
 
   /** The fields that a patch's nulls remove. A null in place of an object removes all its keys. */

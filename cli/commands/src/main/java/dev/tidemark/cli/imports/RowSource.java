@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -45,11 +44,11 @@ public final class RowSource implements Closeable {
   private final Progress progress;
   private final Consumer<String> doubts;
   private final List<RawRow> preview = new ArrayList<>();
-  private final Set<String> filled = new HashSet<>();
   private final @Nullable InputStream pipe;
   private @Nullable Stream stream;
   private @Nullable Inference survey;
   private @Nullable CheckedLines checked;
+  private NamedFields named = new NamedFields();
   private boolean isNew;
 
   /** How much of the heap a file's checked lines may take. */
@@ -166,7 +165,15 @@ public final class RowSource implements Closeable {
   Checked check(CollectionSpec spec) {
     RowConverter converter = converter(spec);
     var lines = new CheckedLines(spec, keptBytes);
-    long rows = look("Checking", raw -> lines.add(converter.convert(raw)));
+    named = new NamedFields();
+    long rows =
+        look(
+            "Checking",
+            raw -> {
+              Line line = converter.convert(raw);
+              lines.add(line);
+              named.add(line);
+            });
     if (rows == 0) {
       throw new ImportException("the input has no rows");
     }
@@ -195,9 +202,18 @@ public final class RowSource implements Closeable {
     return pipe != null;
   }
 
-  /** Whether no whole row so far has a column for a field, and no flag clears it. */
+  /** Whether any whole row that the last check saw leaves out the field. */
   boolean leavesOut(String field) {
-    return !options.patch && !filled.contains(field) && !options.cleared.contains(field);
+    return named.isLeftOut(field);
+  }
+
+  /** Whether a flag lets rows erase the field by leaving it out. */
+  boolean clears(String field) {
+    return options.cleared.contains(field);
+  }
+
+  void doubt(String remark) {
+    doubts.accept(remark);
   }
 
   /** Hands over the rows of a file, or the first rows of a stream, and uses none up. */
@@ -293,8 +309,7 @@ public final class RowSource implements Closeable {
   }
 
   private RowConverter converter(CollectionSpec spec) {
-    return new RowConverter(
-        spec, options, () -> survey(spec.fields()).conventions(), filled, doubts);
+    return new RowConverter(spec, options, () -> survey(spec.fields()).conventions(), doubts);
   }
 
   /** Reads the rows for it at most once, and only when asked. */

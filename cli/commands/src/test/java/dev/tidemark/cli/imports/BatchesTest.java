@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +45,7 @@ class BatchesTest {
       String id = "\"" + random.nextInt(150);
       Row row = line % 7 == 0 ? Row.deleteOf(id) : PARSER.row(id, Map.of("line", line));
       expected.put(id, row);
-      batches.add(Line.of(line, row));
+      batches.add(Line.of(line, row, Set.of()));
     }
     batches.flush();
 
@@ -70,7 +71,7 @@ class BatchesTest {
             .iterator();
     var batches = new Batches(_ -> outcomes.next(), 2, 4);
     for (int line = 1; line <= 8; line++) {
-      batches.add(Line.of(line, PARSER.row("r" + line, Map.of())));
+      batches.add(Line.of(line, PARSER.row("r" + line, Map.of()), Set.of()));
     }
 
     assertThatThrownBy(batches::flush).hasMessage("a batch failed: TIMEOUT");
