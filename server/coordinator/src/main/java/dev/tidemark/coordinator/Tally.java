@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Lets the store show that a lone coordinator has started on an older copy of its directory. Such a
@@ -83,7 +84,7 @@ final class Tally implements Witness {
               if (compared || !all.contains(Tenancy.MARKED)) {
                 return completedFuture(all);
               }
-              note(group);
+              noteAfter(group, all);
               compared = true;
               return noting.thenApply(_ -> all);
             },
@@ -96,7 +97,7 @@ final class Tally implements Witness {
     boolean hasNews = repeats || position.getAsLong() != countedPosition;
     if (compared && hasNews && noting.isDone() && nowMs >= dueMs) {
       dueMs = nowMs + PERIOD_MS;
-      note(group);
+      follow(store.exchange(group, List.of(nextNote())));
     }
   }
 
@@ -111,8 +112,17 @@ final class Tally implements Witness {
     }
   }
 
+  /** The start waits for this note, so it goes by the listing that it has just been given. */
+  private void noteAfter(long group, List<String> listed) {
+    follow(
+        store
+            .exchange(group, List.of(nextNote(), Tenancy.ADD_ONLY))
+            .thenApply(
+                added -> Stream.concat(listed.stream(), added.stream()).distinct().toList()));
+  }
+
   /** A count that ran on through an outage of the store would hide what another copy does next. */
-  private void note(long group) {
+  private String nextNote() {
     if (!repeats) {
       countedPosition = position.getAsLong();
       try {
@@ -124,9 +134,12 @@ final class Tally implements Witness {
       count++;
       repeats = true;
     }
+    return Tenancy.tallyNote(count);
+  }
+
+  private void follow(CompletableFuture<List<String>> exchange) {
     noting =
-        store
-            .exchange(group, List.of(Tenancy.tallyNote(count)))
+        exchange
             .thenAcceptAsync(
                 all -> {
                   compare(all);

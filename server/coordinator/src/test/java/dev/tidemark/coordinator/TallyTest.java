@@ -98,6 +98,7 @@ class TallyTest {
     Witness hoarder =
         (_, notes) -> {
           kept.addAll(notes);
+          kept.remove(Tenancy.ADD_ONLY);
           return completedFuture(List.copyOf(kept));
         };
     LongStream.range(1, Tally.MAX_NOTES).mapToObj(Tenancy::tallyNote).forEach(kept::add);
@@ -117,6 +118,20 @@ class TallyTest {
     change(tally);
 
     assertThat(notes()).containsExactly(Tenancy.tallyNote(1));
+  }
+
+  @Test
+  void aStartWaitsForOneListingAndHasRaisedTheTallyByThen() throws IOException {
+    var asked = new ArrayList<List<String>>();
+    Witness watched =
+        (group, notes) -> {
+          asked.add(notes);
+          return exchange(group, notes);
+        };
+
+    assertThat(open("own", watched).exchange(GROUP, List.of())).isCompleted();
+    assertThat(asked).filteredOn(notes -> !notes.contains(Tenancy.ADD_ONLY)).hasSize(1);
+    assertThat(notes()).containsExactly(Tenancy.tallyNote(1), Tenancy.MARKED);
   }
 
   private void change(Tally tally) {

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.known.KnownBug;
+import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * A bucket that answers everything at once, but no listing ever. It keeps only its files' names.
+ * A bucket that answers everything at once, but no listing unless a test says so. It keeps only its
+ * files' names.
  */
 @Timeout(60)
 class SlowListingsTest extends WorkerFixture {
@@ -29,6 +32,7 @@ class SlowListingsTest extends WorkerFixture {
   private final Set<String> files = ConcurrentHashMap.newKeySet();
   private final HttpServer server;
   private volatile boolean refusesListings;
+  private final List<HttpExchange> waiting = new ArrayList<>();
 
   SlowListingsTest() throws IOException {
     KEYS.forEach(key -> System.setProperty(key, "test"));
@@ -82,6 +86,21 @@ class SlowListingsTest extends WorkerFixture {
   }
 
   @Test
+  void aRestartedGroupListsSideBySideAndThenRaisesItsTallyWithoutListing() throws IOException {
+    files.add("/bucket/paired/stores/8.1");
+    try (var paired = ObjectStore.open(storeLocation().replace("bucket", "bucket/paired"))) {
+      Tenancy notes = paired.tenancy();
+      assertThat(notes.exchangeNotes(8, List.of())).containsExactly(Tenancy.MARKED);
+
+      assertThat(notes.exchangeNotes(8, List.of(Tenancy.tallyNote(1), Tenancy.ADD_ONLY)))
+          .containsExactly(Tenancy.tallyNote(1), Tenancy.MARKED);
+    }
+    assertThat(files)
+        .filteredOn(file -> file.contains("/paired/groups/"))
+        .containsExactly("/bucket/paired/groups/8.tally-1");
+  }
+
+  @Test
   @KnownBug(id = "STORE-32", fails = "a look without listings")
   void norDoesAGroupThatHasRestarted() {
     refusesListings = true;
@@ -96,6 +115,8 @@ class SlowListingsTest extends WorkerFixture {
     if (exchange.getRequestURI().toString().contains("list-type")) {
       if (refusesListings) {
         answer(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+      } else if (exchange.getRequestURI().getQuery().contains("prefix=paired/")) {
+        listInPairs(exchange);
       }
       return;
     }
@@ -108,6 +129,19 @@ class SlowListingsTest extends WorkerFixture {
               exchange,
               files.contains(path) ? 206 : 404,
               files.contains(path) ? "x" : "<Error><Code>NoSuchKey</Code></Error>");
+    }
+  }
+
+  /** Answers a listing only once a second one waits too. */
+  private void listInPairs(HttpExchange listing) throws IOException {
+    waiting.add(listing);
+    if (waiting.size() == 2) {
+      for (HttpExchange each : waiting) {
+        boolean ofMarks = each.getRequestURI().getQuery().contains("stores/");
+        String keys = ofMarks ? "<Contents><Key>paired/stores/8.1</Key></Contents>" : "";
+        answer(each, 200, "<ListBucketResult>" + keys + "</ListBucketResult>");
+      }
+      waiting.clear();
     }
   }
 

@@ -57,6 +57,10 @@ final class ConfinedBackend implements Backend {
     wasProven = true;
   }
 
+  boolean isMountable() {
+    return mountable;
+  }
+
   boolean wasProven() {
     return wasProven;
   }

@@ -17,6 +17,9 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -53,7 +56,7 @@ final class S3Clients {
             .defaultsMode(DefaultsMode.STANDARD)
             .region(region(location))
             .credentialsProvider(new DetachedCredentials(credentials(location)))
-            .httpClientBuilder(http())
+            .httpClient(new PatientWithListings())
             // The Hedger retries. Its attempts times the SDK's would swamp a store that struggles.
             .overrideConfiguration(all -> all.retryStrategy(AwsRetryStrategy.doNotRetry()))
             // Older servers refuse a batch of deletes that has no Content-MD5.
@@ -99,6 +102,27 @@ final class S3Clients {
     return UrlConnectionHttpClient.builder()
         .connectionTimeout(Duration.ofSeconds(3))
         .socketTimeout(Duration.ofSeconds(20));
+  }
+
+  /**
+   * A listing is silent while the server steps over delete markers, and a retry starts afresh. Held
+   * to a read's limit, listings of 25 s kept restarted coordinators closed for good.
+   */
+  private static final class PatientWithListings implements SdkHttpClient {
+    private final SdkHttpClient listings = http().socketTimeout(Duration.ofMinutes(1)).build();
+    private final SdkHttpClient others = http().build();
+
+    @Override
+    public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+      boolean lists = request.httpRequest().firstMatchingRawQueryParameter("list-type").isPresent();
+      return (lists ? listings : others).prepareRequest(request);
+    }
+
+    @Override
+    public void close() {
+      listings.close();
+      others.close();
+    }
   }
 
   private static Region region(S3Location location) {

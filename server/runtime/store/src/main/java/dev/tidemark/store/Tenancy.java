@@ -1,13 +1,18 @@
 package dev.tidemark.store;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -26,6 +31,9 @@ public final class Tenancy {
 
   /** Not saved, but sent in place of notes, to ask only whether the group is {@link #EVICTED}. */
   public static final String IS_EVICTED = "evicted?";
+
+  /** Not saved, but sent with notes that are to be added without listing the others. */
+  public static final String ADD_ONLY = "add-only";
 
   private static final Logger LOG = LoggerFactory.getLogger(Tenancy.class);
 
@@ -48,6 +56,9 @@ public final class Tenancy {
 
   private final Backend anywhere;
   private final ConfinedBackend own;
+
+  /** The key of the mark that a listing last found. It proves nothing until it is read again. */
+  private volatile String lastMark = "";
 
   Tenancy(Backend anywhere, ConfinedBackend own) {
     this.anywhere = anywhere;
@@ -139,7 +150,7 @@ public final class Tenancy {
     return anywhere.has(prefix(GROUPS, group) + EVICTED);
   }
 
-  /** Adds to a coordinator group's notes, and returns them all. */
+  /** Adds to a coordinator group's notes, and returns them all, unless {@link #ADD_ONLY}. */
   public List<String> exchangeNotes(long group, List<String> notes) throws IOException {
     if (isEvicted(group)) {
       return List.of(EVICTED); // Its mark is gone.
@@ -148,9 +159,14 @@ public final class Tenancy {
       return List.of();
     }
     // A group that has restarted needs its notes before it can say which store is its own.
-    boolean marked = marked().contains(group);
     Backend place = own.wasProven() ? own : anywhere;
-    List<String> all = add(place, GROUPS, group, marked ? notes : withoutTallies(notes));
+    Future<Boolean> mark = lookForMark(group);
+    List<String> found = notes.contains(ADD_ONLY) ? List.of() : read(place, GROUPS, group);
+    boolean marked = await(mark);
+    List<String> added =
+        (marked ? notes : withoutTallies(notes))
+            .stream().filter(note -> !note.equals(ADD_ONLY)).toList();
+    List<String> all = addTo(found, place, prefix(GROUPS, group), added);
     List<String> outdated =
         all.stream()
             .filter(note -> isTally(note) && countOf(note) < tally(notes))
@@ -160,6 +176,44 @@ public final class Tenancy {
       tidy(place, outdated);
     }
     return marked ? Stream.concat(all.stream(), Stream.of(MARKED)).toList() : all;
+  }
+
+  /**
+   * A bucket is searched for the mark while its notes are listed. A directory is searched first: if
+   * its volume were mounted meanwhile, a bare mount point's lack of notes would count.
+   */
+  private Future<Boolean> lookForMark(long group) {
+    var look = new FutureTask<>(() -> hasMark(group));
+    if (own.isMountable()) {
+      look.run();
+    } else {
+      Thread.startVirtualThread(look);
+    }
+    return look;
+  }
+
+  private boolean hasMark(long group) throws IOException {
+    String known = lastMark;
+    if (known.startsWith(StoreId.prefix(group)) && anywhere.has(known)) {
+      return true;
+    }
+    Optional<String> mark =
+        anywhere.listAll(StoreId.FOLDER, "").stream()
+            .filter(key -> StoreId.clusterOf(key).equals(Optional.of(group)))
+            .findFirst();
+    mark.ifPresent(key -> lastMark = key);
+    return mark.isPresent();
+  }
+
+  private static boolean await(Future<Boolean> look) throws IOException {
+    try {
+      return look.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while looking for the store's mark");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+    }
   }
 
   public static String tallyNote(long count) {
@@ -183,13 +237,19 @@ public final class Tenancy {
     return Long.parseLong(tallyNote.substring(TALLY.length()));
   }
 
-  private static List<String> add(
-      Backend place, String folder, long group, Collection<String> notes) throws IOException {
-    var all = new TreeSet<>(read(place, folder, group));
+  private static void add(Backend place, String folder, long group, Collection<String> notes)
+      throws IOException {
+    addTo(read(place, folder, group), place, prefix(folder, group), notes);
+  }
+
+  private static List<String> addTo(
+      List<String> found, Backend place, String prefix, Collection<String> notes)
+      throws IOException {
+    var all = new TreeSet<>(found);
     for (String note : notes) {
       if (all.add(note)) {
         place.put(
-            prefix(folder, group) + URLEncoder.encode(note, StandardCharsets.UTF_8),
+            prefix + URLEncoder.encode(note, StandardCharsets.UTF_8),
             Payload.of((note + "\n").getBytes(StandardCharsets.UTF_8)));
       }
     }
