@@ -6,7 +6,7 @@
 
 **Cause.** A row replaces the whole earlier row, and the import never asked what that row held. One patch anywhere in the file also silenced the remark.
 
-**Fix.** If no whole row has a column for some field, `ErasureCheck` fetches that field of the rows that the input replaces, a thousand ids at a time. A value there stops the import, with the field's name and the ways on: `--patch` and the new `--clear`. A file is compared whole before anything is saved. A stream is compared as it comes, and saved up to that row. An import into a draft is compared with the draft and with its collection.
+**Fix.** If no whole row has a column for some field, `ErasureCheck` fetches that field of the rows that the input replaces, a thousand ids at a time. A value there stops the import, with the field's name and the ways on: `--patch` and the new `--clear`. A file is compared whole before anything is saved. A stream is compared as it comes, and saved up to that row. An import into a draft is compared with the draft and with its collection. [CLI-35](CLI-35.md) widened the rule to fields that only some rows have.
 
 | also weighed | why not |
 | --- | --- |
