@@ -675,3 +675,7 @@ The cases of `DiskCacheTest` and `KeptInputsTest`, and `DownloadTest`'s late fil
 ### A hint that moved the dice
 
 `GrowingRewriteTest.meanwhileTheNodesCanBeEmptied` began to fail at 020ccde2, while it loaded its rows and before any fault. That commit added a hint which simulated nodes ignore, but whose delay on the network was one more draw. Compaction then cut the same rows into 58 segments, whose overhead left the last batch 25,643 bytes short on a node of 16 MB. The simulator now drops the hint, so every scenario has the draws that it had in 0.5.0. The other order of events is still possible: how much a tiny node takes depends on how its segments happen to be cut.
+
+A second model checked this. It found that dropping the hint hides no fault of safety, but amounts to a change of seed. So that order of events is now an expected failure, [MEM-26](bugs/MEM-26.md).
+
+It also checked that the simulator's wait for a flush rose from 2 to 11 minutes with the age at which a tail is flushed. The slack is the same, but a flush that is due earlier could now stall for that long unnoticed. `TallyTest`'s store learned of the marker `ADD_ONLY`, with the same assertion.

@@ -237,7 +237,7 @@ final class SimCoordinator extends SimProcess {
 
     @Override
     public void send(String to, ToPeer message) {
-      if (message instanceof ToPeer.Prefetch) {
+      if (message instanceof ToPeer.Prefetch && !sim.sendsHints) {
         return; // A simulated node has no use for this hint, and its delay would shift every later
         // draw.
       }

@@ -36,6 +36,7 @@ final class Simulation {
   final Log log;
   final SimStore store;
   final History history;
+  boolean sendsHints;
   final LengthCheck lengths = new LengthCheck();
   final BarrierCheck barrier;
   final Convergence convergence;

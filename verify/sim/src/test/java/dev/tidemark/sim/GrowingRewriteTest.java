@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +86,15 @@ class GrowingRewriteTest extends Script {
 
     settle();
     assertThat(holderOf(0).memory().bytes()).isLessThan(2 * MB);
+  }
+
+  /** The same rows, in an order of events that any change to the simulator's draws may end. */
+  @Test
+  @KnownBug(id = "MEM-26", fails = "LOCKED_OUT: shop refused", race = true)
+  void thoseRowsFitHoweverTheirSegmentsAreCut() {
+    sim.sendsHints = true;
+    cluster(2, 16 * MB);
+    load(SHOP, 4, 6_500, 2_000);
   }
 
   /** The shop is so small that all of it is in fresh segments, which are split and not merged. */
