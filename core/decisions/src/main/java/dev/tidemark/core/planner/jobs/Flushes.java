@@ -211,10 +211,13 @@ public final class Flushes {
       return false;
     }
     int tails = planner.catalog().tails();
-    long half = planner.settings().tailBytes() / 2;
+    // A share of what is free shrinks as the room fills, which spreads out tails that grow alike.
+    // They settle at half of the room.
+    long taken = planner.catalog().tailBytes();
+    long room = planner.settings().tailBytes();
     if (entries.rows() >= MAX_ROWS
         || entries.charge() >= 2 * maxBytes(compaction.maxSegmentBytes())
-        || (planner.catalog().tailBytes() > half / 2 && entries.heapBytes() > half / tails)) {
+        || (taken > room / 4 && entries.heapBytes() > 2 * (room - taken) / tails)) {
       return true;
     }
     for (ReplicaState replica : collection.replicas()) {
