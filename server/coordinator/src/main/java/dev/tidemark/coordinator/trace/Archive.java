@@ -2,11 +2,7 @@ package dev.tidemark.coordinator.trace;
 
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.RecentFreshness;
-import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -22,7 +18,6 @@ final class Archive {
   static final int MAX_KEPT = 16_384;
 
   private static final long SLOW_KEPT_MICROS = TimeUnit.HOURS.toMicros(1);
-  private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(1);
 
   /** Sorting a total takes a hundredth of this, so pollers cost a hundredth of a core. */
   private static final long MICROS_CACHED_PER_TOTAL = 20;
@@ -32,8 +27,6 @@ final class Archive {
       return new Key(traced.trace().collection(), traced.trace().change());
     }
   }
-
-  private record Total(String collection, long at, double ms) {}
 
   private final SequencedMap<Key, Traced> latest = new LinkedHashMap<>();
 
@@ -46,8 +39,7 @@ final class Archive {
               .thenComparingLong(traced -> traced.trace().change())
               .thenComparing(traced -> traced.trace().collection()));
 
-  private final Deque<Total> totals = new ArrayDeque<>();
-  private final Map<String, Deque<Total>> totalsByCollection = new HashMap<>();
+  private final RecentTotals totals = new RecentTotals();
   private LastMinute lastMinute = new LastMinute(RecentFreshness.NONE, Map.of());
   private long lastMinuteUntil = Long.MIN_VALUE;
 
@@ -57,28 +49,23 @@ final class Archive {
     if (latest.size() > MAX_KEPT) {
       latest.pollFirstEntry();
     }
-    Optional.ofNullable(slow.put(key, traced)).ifPresent(slowestFirst::remove);
-    slowestFirst.add(traced);
+    Optional.ofNullable(slow.remove(key)).ifPresent(slowestFirst::remove);
+    if (slow.size() < MAX_KEPT
+        || ChangeTrace.SLOWEST_FIRST.compare(traced.trace(), slowestFirst.last().trace()) < 0) {
+      slow.put(key, traced);
+      slowestFirst.add(traced);
+    }
     if (slow.size() > MAX_KEPT) {
       slow.remove(Key.of(slowestFirst.removeLast()));
     }
-    var total = new Total(key.collection(), now, traced.trace().totalMs());
-    totals.add(total);
-    totalsByCollection.computeIfAbsent(key.collection(), _ -> new ArrayDeque<>()).add(total);
+    totals.add(key.collection(), traced.trace().totalMs(), now);
   }
 
   void expire(long now) {
     while (!slow.isEmpty() && now - slow.firstEntry().getValue().endedAt() > SLOW_KEPT_MICROS) {
       slowestFirst.remove(slow.pollFirstEntry().getValue());
     }
-    while (!totals.isEmpty() && now - totals.getFirst().at() > RECENT_MICROS) {
-      totalsByCollection.computeIfPresent(
-          totals.removeFirst().collection(),
-          (_, its) -> {
-            its.removeFirst();
-            return its.isEmpty() ? null : its;
-          });
-    }
+    totals.expire(now);
   }
 
   Optional<Traced> find(String collection, long change) {
@@ -91,27 +78,14 @@ final class Archive {
   }
 
   RecentFreshness freshnessOf(String collection) {
-    Deque<Total> its = totalsByCollection.get(collection);
-    return its == null ? RecentFreshness.NONE : freshness(its);
+    return totals.of(collection);
   }
 
   LastMinute lastMinute(long now) {
     if (now >= lastMinuteUntil) {
-      var each = new HashMap<String, RecentFreshness>();
-      totalsByCollection.forEach((collection, its) -> each.put(collection, freshness(its)));
-      lastMinute =
-          new LastMinute(totals.isEmpty() ? RecentFreshness.NONE : freshness(totals), each);
-      lastMinuteUntil = now + MICROS_CACHED_PER_TOTAL * totals.size();
+      lastMinute = totals.ofAll();
+      lastMinuteUntil = now + MICROS_CACHED_PER_TOTAL * lastMinute.all().seals();
     }
     return lastMinute;
-  }
-
-  private static RecentFreshness freshness(Collection<Total> totals) {
-    double[] ms = totals.stream().mapToDouble(Total::ms).sorted().toArray();
-    return new RecentFreshness(
-        ms.length,
-        ms[Math.ceilDiv(ms.length, 2) - 1],
-        ms[Math.ceilDiv(99 * ms.length, 100) - 1],
-        ms[ms.length - 1]);
   }
 }
