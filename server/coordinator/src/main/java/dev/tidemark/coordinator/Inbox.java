@@ -131,6 +131,15 @@ final class Inbox implements PeerServer.Events {
         || (call instanceof Call.Submit submit && submit.change() instanceof Change.Seal);
   }
 
+  static boolean isAppend(Event event) {
+    return event instanceof Called<?> called && called.call() instanceof Call.Append;
+  }
+
+  /** Whether waiting could add no seal to the next burst. */
+  boolean hasFullBurst() {
+    return events.size() + seals.size() * REPORTS_PER_SEAL >= BURST;
+  }
+
   void wake() {
     events.add(new Wake());
   }

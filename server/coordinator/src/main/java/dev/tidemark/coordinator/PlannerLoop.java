@@ -6,12 +6,14 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.wire.Cadence;
 import dev.tidemark.wire.Urgency;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,14 @@ final class PlannerLoop implements AutoCloseable {
 
   /** A follower has nothing to do until an election wakes it. */
   private static final long IDLE_MS = 1_000;
+
+  /**
+   * A turn costs a log entry, and a command and a report for each node, however few writes it has.
+   * Turns are kept apart once there are so many a second: see {@link Cadence}.
+   */
+  private static final long APPENDS_PER_MS_OF_GAP = 5_000;
+
+  private static final long LONGEST_GAP_MS = 4;
 
   /** The rest of the process, as the planner's thread and its {@link Courier} see it. */
   interface Surroundings {
@@ -61,6 +71,8 @@ final class PlannerLoop implements AutoCloseable {
   private final Advisers advisers;
   private final Courier courier;
   private final Thread thread;
+  private final Cadence cadence =
+      new Cadence(APPENDS_PER_MS_OF_GAP, LONGEST_GAP_MS, System.nanoTime());
   private @Nullable PlannerTerm running;
   private long restUntilMs;
   private final AtomicLong starts = new AtomicLong();
@@ -101,8 +113,14 @@ final class PlannerLoop implements AutoCloseable {
             running != null
                 ? running.restMs()
                 : around.leadingTerm() > 0 ? Timing.TICK_MS : IDLE_MS;
-        more = turn(inbox.takeBurst(more ? 0 : restMs));
+        List<Inbox.Event> burst = inbox.takeBurst(more ? 0 : restMs);
+        long beganAt = System.nanoTime();
+        more = turn(burst);
         courier.dispatch();
+        long gap = cadence.gapAfter(burst.stream().filter(Inbox::isAppend).count(), beganAt);
+        if (!more && !inbox.hasFullBurst()) {
+          LockSupport.parkNanos(beganAt + gap - System.nanoTime());
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -28,7 +28,13 @@ final class LeaderCalls {
   private static final long FIRST_PAUSE_MS = 50;
   private static final long LONGEST_PAUSE_MS = 400;
 
+  /** Small writes share a packet once there are so many a second: see {@link Cadence}. */
+  private static final long APPENDS_PER_MS_OF_GAP = 1_500;
+
+  private static final long LONGEST_GAP_MS = 2;
+
   private final EventLoop loop;
+  private final Gathering appends;
   private final Supplier<@Nullable Connection> leader;
   private final Supplier<Optional<String>> absentMembers;
   private final Shares places = new Shares(MAX_CALLS);
@@ -46,6 +52,8 @@ final class LeaderCalls {
     this.loop = loop;
     this.absentMembers = absentMembers;
     this.leader = leader;
+    var cadence = new Cadence(APPENDS_PER_MS_OF_GAP, LONGEST_GAP_MS, System.nanoTime());
+    appends = new Gathering(loop, () -> cadence.gapAfter(1, System.nanoTime()));
   }
 
   /** See {@link CoordinatorLink#call(Call, long, Runnable)}. */
@@ -60,7 +68,7 @@ final class LeaderCalls {
       retried.start(timeoutMs);
     } else {
       try {
-        loop.execute(() -> retried.start(timeoutMs));
+        (call instanceof Call.Append ? appends : loop).execute(() -> retried.start(timeoutMs));
       } catch (RejectedExecutionException _) {
         return CompletableFuture.failedFuture(stopping());
       }
@@ -79,6 +87,7 @@ final class LeaderCalls {
   }
 
   void giveUp() {
+    appends.runWaiting();
     List.copyOf(calls).forEach(call -> call.giveUp(stopping()));
   }
 
