@@ -88,6 +88,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [A condition is saved as it was written](conditions-as-written.md): days as ranges, and when a delete by filter may run under another type.
 - [One job replays many deletes by filter](replaying-deletes.md): a publish whose cost grew with their square, and where old revisions go.
 - [A small write is an entry in a tail](the-tail.md): a version as a base and a length, and charging without credit.
+- [When a copy indexes its tail](tail-on-a-copy.md): at once, in spare time, or when a search asks.
+- [The cost of a small write](the-cost-of-a-small-write.md): where the CPU goes, shared wake-ups, and a missed target.
 
 ## The object store
 
