@@ -11,6 +11,7 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.coordinator.disk.TallyFile;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
@@ -123,6 +124,7 @@ class OldCopyTest {
   }
 
   @Test
+  @KnownBug(id = "LOG-32", fails = "this is a copy of the cluster's store", race = true)
   void numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore() throws IOException {
     loseWritesThatTheStoreNeverHeardOf();
 

@@ -112,14 +112,15 @@ final class Pipeline implements Producer {
     int shard = dice.nextInt(shelf.shards);
     for (int number : puts) {
       shard = (shard + 1) % shelf.shards;
-      built.add(segment(rules, shard, rowsAdding(number, shard)));
+      // Two segments of one seal have no order, so only the first of a shard may rewrite a row.
+      built.add(segment(rules, shard, rowsAdding(number, shard, built.size() < shelf.shards)));
     }
     return new ChangeRequest(rules.spec().id(), new Change.Seal(built));
   }
 
-  private Map<String, Long> rowsAdding(long number, int shard) {
+  private Map<String, Long> rowsAdding(long number, int shard, boolean mayRewrite) {
     String id = "row-" + numbers.size();
-    if (!samples.kind.hides()) {
+    if (!samples.kind.hides() || !mayRewrite) {
       return Map.of(id, number);
     }
     String total = "total-" + shard + "-" + dice.nextInt(TOTALS_PER_SHARD);
