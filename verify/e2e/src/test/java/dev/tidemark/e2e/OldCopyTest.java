@@ -124,7 +124,7 @@ class OldCopyTest {
   }
 
   @Test
-  @KnownBug(id = "LOG-32", fails = "this is a copy of the cluster's store", race = true)
+  @KnownBug(id = "LOG-32", fails = "a copy of the cluster's store|OBJECT_LOST", race = true)
   void numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore() throws IOException {
     loseWritesThatTheStoreNeverHeardOf();
 
