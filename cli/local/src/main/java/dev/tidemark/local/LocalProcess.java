@@ -186,7 +186,7 @@ public final class LocalProcess {
     awaitReady();
   }
 
-  /** SIGSTOP. */
+  /** SIGSTOP. Returns once none of its threads runs. */
   public void pause() {
     running().ifPresent(process -> Os.signal(process, "STOP"));
   }

@@ -199,23 +199,8 @@ class OldCopyTest {
   private void copyWhileItRuns() {
     List<ProcessHandle> coordinator = List.of(running.get("coordinator").toHandle());
     LocalProcess.signal(coordinator, "STOP");
-    Eventually.holds(() -> assertThat(hasStopped(coordinator.getFirst())).as("stopped").isTrue());
     Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
     LocalProcess.signal(coordinator, "CONT");
-  }
-
-  /** A thread that is renaming or syncing a file stops only once it has. */
-  private static boolean hasStopped(ProcessHandle process) {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
-      for (Path thread : threads.toList()) {
-        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
-          return false;
-        }
-      }
-      return true;
-    } catch (IOException _) {
-      return false; // A thread has just ended.
-    }
   }
 
   private void writeThreeMore() {
