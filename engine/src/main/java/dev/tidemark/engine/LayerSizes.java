@@ -1,0 +1,54 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowFields;
+import dev.tidemark.model.ColumnPatches;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.UnicodeUtil;
+
+/** Applies {@link ColumnPatches} to a line. */
+public final class LayerSizes {
+  private LayerSizes() {}
+
+  public static boolean isColumnPatch(Row line) {
+    return line.edit().patch() && ColumnPatches.covers(namedBy(line).stream());
+  }
+
+  /** The most that a column patch adds to a copy's layers. */
+  public static long of(Row patch) {
+    long bytes = ColumnPatches.rowBytes(patch.values().fields().size());
+    for (Field field : namedBy(patch)) {
+      List<?> values =
+          switch (patch.values().get(field.name())) {
+            case null -> List.of();
+            case List<?> items -> items;
+            case Object one -> List.of(one);
+          };
+      long textBytes = 0;
+      if (field.type() == FieldType.KEYWORD || field.type() == FieldType.DATE) {
+        for (Object value : values) {
+          String text = value.toString();
+          textBytes += UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length());
+        }
+      }
+      bytes += ColumnPatches.fieldBytes(field.type(), values.size(), textBytes);
+    }
+    return bytes;
+  }
+
+  /** The fields that a line sets or removes. */
+  private static List<Field> namedBy(Row line) {
+    List<Field> fields = line.values().fields();
+    var named = new ArrayList<Field>();
+    for (byte field : line.values().shape()) {
+      named.add(fields.get(RowFields.placeOf(field)));
+    }
+    if (!line.edit().removed().isEmpty()) {
+      fields.stream().filter(it -> line.edit().removed().contains(it.name())).forEach(named::add);
+    }
+    return named;
+  }
+}
