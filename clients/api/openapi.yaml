@@ -163,7 +163,8 @@ paths:
         Answers once the change is saved. Lines take effect in order. A row replaces the whole
         earlier row, and one with `"_patch": true` changes only the fields that it names. A line
         with a `_revision` is ignored unless that is above the row's last, and one with `_if` unless
-        the row passes those filters. If any line is bad, nothing is saved.
+        the row passes those filters. A patch of no row is ignored too, unless it has
+        `"_upsert": true`, which makes the row. If any line is bad, nothing is saved.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/source'
@@ -180,6 +181,7 @@ paths:
               {"id": "a", "title": "Oak table", "price": 12.5}
               {"id": "b", "_delete": true}
               {"id": "c", "_patch": true, "_revision": 17, "price": 9.5}
+              {"id": "d", "_patch": true, "_upsert": true, "price": 4}
       responses:
         '200': {$ref: '#/components/responses/Saved'}
         default: {$ref: '#/components/responses/Error'}

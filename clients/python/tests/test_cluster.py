@@ -42,6 +42,12 @@ class ClusterTest(unittest.TestCase):
         self.name = self.id().rpartition(".")[2]
         self.client.create(self.name, {"title": "text", "größe": "long"}, shards=2)
 
+    def test_upserts_share_a_row(self) -> None:
+        upsert = {"id": "a", "_patch": True, "_upsert": True}
+        change = self.client.write(self.name, [{**upsert, "größe": 3}, {**upsert, "title": "oak"}])
+        hits = self.client.search(self.name, {"min_change": change})["hits"]
+        self.assertEqual([hit["row"] for hit in hits], [{"größe": 3, "title": "oak"}])
+
     def test_writes_searches_and_pages(self) -> None:
         rows = [{"id": f"r{n}", "title": "Café table", "größe": n} for n in range(25)]
         change = self.client.write(self.name, rows)

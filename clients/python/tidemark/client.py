@@ -85,7 +85,8 @@ class Tidemark:
     ) -> int:
         """
         Saves rows, patches and deletes as one change, exactly once, and gives its number. After a
-        retryable failure, a call with the same `key` settles whether it was saved.
+        retryable failure, a call with the same `key` settles whether it was saved. A patch has
+        `"_patch": True`, and with `"_upsert": True` it makes the row if there is none.
         """
         change: int = self._save(collection, "rows", rows, key, {})["change"]
         return change

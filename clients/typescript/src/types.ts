@@ -18,11 +18,16 @@ export type Fields = Record<
 /** A write is ignored unless its `_revision` is above the row's last, and the row passes `_if`. */
 export type Guards = { _revision?: number | bigint; _if?: Schemas["Filter"][] };
 
-/** A row that replaces the whole earlier one, a patch in which null removes a field, or a delete. */
+/**
+ * A row that replaces the whole earlier one, a patch in which null removes a field, or a delete.
+ * With `_upsert`, a patch makes the row if there is none.
+ */
 export type Write<Row = Fields> =
   | ({ id: string } & Row & Pick<Guards, "_revision">)
-  | ({ id: string; _patch: true } & { [Name in keyof Row]?: Row[Name] | null } & Guards)
+  | ({ id: string; _patch: true; _upsert?: boolean } & Changes<Row> & Guards)
   | ({ id: string; _delete: true } & Guards);
+
+type Changes<Row> = { [Name in keyof Row]?: Row[Name] | null };
 
 export type Hit<Row = Fields> = Omit<Schemas["Hit"], "row"> & { row: Row };
 

@@ -47,12 +47,16 @@ test("writes, searches and pages on a real cluster, and outlives a node", async 
   await client.write("shop", [
     { id: "p1", _patch: true, _revision: 2, tags: ["new", "oak"] },
     { id: "extra", price: -1 },
+    { id: "upserted", _patch: true, _upsert: true, price: 3 },
   ]);
   const deleted = await client.deleteWhere("shop", [{ field: "price", lt: 0 }]);
-  const patched = await client.search("shop", { ids: ["p1", "extra"], min_change: deleted });
+  const patched = await client.search("shop", {
+    ids: ["p1", "extra", "upserted"],
+    min_change: deleted,
+  });
   assert.deepEqual(
     patched.hits.map((hit) => hit.row),
-    [{ title: "oak table", price: 1, tags: ["new", "oak"] }],
+    [{ title: "oak table", price: 1, tags: ["new", "oak"] }, { price: 3 }],
   );
 
   await client.create("longs", { shards: 1, fields: { code: "long", size: "double" } });

@@ -266,10 +266,7 @@ public final class CarriedRows {
 
   private Step unconditional(Step step) {
     Row line = parser.storedLine(step.line());
-    Edit edit = line.edit();
-    return step.as(
-        number,
-        line.with(new Edit(edit.patch(), edit.removed(), edit.revision(), List.of())).line());
+    return step.as(number, line.with(line.edit().withoutCondition()).line());
   }
 
   private RowFields fieldsOf(Entry entry) {

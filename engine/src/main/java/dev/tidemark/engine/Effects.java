@@ -84,7 +84,7 @@ final class Effects {
     Step step = write.step();
     return step == null
         ? write.stored() != null && !write.stored().isDelete()
-        : !step.deletes() && !parser.storedLine(step.line()).edit().readsRow();
+        : !step.deletes() && !parser.storedLine(step.line()).edit().needsRow();
   }
 
   private boolean carryOut(Write write, long after) {

@@ -13,8 +13,11 @@ import org.apache.lucene.util.UnicodeUtil;
 public final class LayerSizes {
   private LayerSizes() {}
 
+  /** An upsert is none, since it may make a whole row. */
   public static boolean isColumnPatch(Row line) {
-    return line.edit().patch() && ColumnPatches.covers(namedBy(line).stream());
+    return line.edit().patch()
+        && !line.edit().upsert()
+        && ColumnPatches.covers(namedBy(line).stream());
   }
 
   /** The most that a column patch adds to a copy's layers. */

@@ -148,6 +148,7 @@ final class RowConverter implements RowMerge.Sink {
             old.delete() ? old.values() : parser.stored(RowJson.of(old.values(), kept)),
             new Edit(
                 edit.patch(),
+                edit.upsert(),
                 edit.removed().stream().filter(places::containsKey).toList(),
                 edit.revision(),
                 edit.condition()));

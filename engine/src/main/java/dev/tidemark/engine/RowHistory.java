@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *       leaves the last one as it is, and so does a delete.
  *   <li>A patch is ignored if there is no row, or if it would grow the row past its {@link
  *       Step.Bound limit}. So is a write whose condition the row fails.
+ *   <li>An upsert is a patch if there is a row, and otherwise a whole row with no condition.
  *   <li>A deleted row's revision is kept for a while, as {@link LastRevision} says.
  * </ul>
  */
@@ -154,6 +155,10 @@ final class RowHistory {
   private boolean carryOut(Step step) {
     Row line = parser.storedLine(step.line());
     Edit edit = line.edit();
+    if (edit.upsert() && !exists()) {
+      open = OpenRow.ofLine(line.values());
+      return true;
+    }
     if (edit.readsRow()) {
       OpenRow row = opened();
       if (row == null

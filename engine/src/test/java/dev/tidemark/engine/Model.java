@@ -37,7 +37,9 @@ final class Model {
     if (edit.revision() >= 0 && edit.revision() <= revisions.getOrDefault(line.id(), -1L)) {
       return;
     }
+    boolean makesRow = edit.upsert() && old == null;
     if (edit.readsRow()
+        && !makesRow
         && (old == null
             || !edit.condition().stream().allMatch(f -> passes(old, f.check(Samples.spec(1)))))) {
       return;
@@ -45,7 +47,7 @@ final class Model {
     revisions.merge(line.id(), edit.revision(), Math::max);
     if (line.delete()) {
       rows.remove(line.id());
-    } else if (edit.patch()) {
+    } else if (edit.patch() && !makesRow) {
       var values = new LinkedHashMap<>(old.values());
       values.putAll(line.values());
       edit.removed().forEach(values::remove);

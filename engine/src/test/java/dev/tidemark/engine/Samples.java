@@ -106,7 +106,12 @@ final class Samples {
     long revision =
         random.nextInt(3) == 0 ? random.nextLong(++revisions / ids + 3) : Edit.NO_REVISION;
     var edit =
-        new Edit(patch, removed, revision, random.nextInt(8) == 0 ? List.of(filter()) : List.of());
+        new Edit(
+            patch,
+            patch && random.nextInt(6) == 0,
+            removed,
+            revision,
+            random.nextInt(8) == 0 ? List.of(filter()) : List.of());
     byte[] line = (patch ? parser.row(row.id(), values) : row).with(edit).line();
     return parser.parseLine(line, 0, line.length);
   }

@@ -100,9 +100,10 @@ final class ImportCommand implements Callable<Integer> {
           output.spec.commandLine(),
           "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
     }
-    if (read.patch && !cleared.isEmpty()) {
+    if (read.keepsOtherFields() && !cleared.isEmpty()) {
       throw new ParameterException(
-          output.spec.commandLine(), "--patch keeps the other fields, so it takes no --clear");
+          output.spec.commandLine(),
+          "--patch or --upsert keeps the other fields, so it takes no --clear");
     }
     read.cleared = cleared;
     read.declare(definition.fields);

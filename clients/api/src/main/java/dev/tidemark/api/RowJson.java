@@ -49,6 +49,9 @@ public final class RowJson {
           if (edit.patch()) {
             out.writeBooleanProperty(RowParser.PATCH, true);
           }
+          if (edit.upsert()) {
+            out.writeBooleanProperty(RowParser.UPSERT, true);
+          }
           if (edit.revision() != Edit.NO_REVISION) {
             out.writeNumberProperty(RowParser.REVISION, edit.revision());
           }

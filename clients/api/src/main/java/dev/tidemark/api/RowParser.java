@@ -36,9 +36,10 @@ public final class RowParser {
   static final String PATCH = "_patch";
   static final String REVISION = "_revision";
   static final String IF = "_if";
+  static final String UPSERT = "_upsert";
 
   /** The keys of a line that are not fields. */
-  private static final List<String> KEYS = List.of("id", DELETE, PATCH, REVISION, IF);
+  private static final List<String> KEYS = List.of("id", DELETE, PATCH, REVISION, IF, UPSERT);
 
   private static final ObjectReader CONDITION =
       Json.MAPPER.readerFor(Filter[].class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -222,10 +223,15 @@ public final class RowParser {
     if (delete && patch) {
       throw Checks.bad("a line cannot be both a \"_delete\" and a \"_patch\"");
     }
+    boolean upsert = flag(UPSERT, keys[5]);
+    if (upsert && !patch) {
+      throw Checks.bad("\"_upsert\" needs \"_patch\": true");
+    }
     Edit edit =
         patch || keys[3] != null || keys[4] != null
             ? new Edit(
                 patch,
+                upsert,
                 patch ? nulls(seen, values) : List.of(),
                 revision(keys[3]),
                 condition(keys[4]))

@@ -101,6 +101,7 @@ class RowParserTest {
       {"id":"a","brand":{"x":[1]}}        | field "brand" must be a string, not an object
       {"id":"a","look":[1,[2]]}           | field "look" must be an array of 2
       {"id":"a","_delete":true,"rev":"x"} | field "rev" must be a whole number
+      {"id":"a","_upsert":true}           | "_upsert" needs "_patch": true
       {"id":"a","_patch":1}               | "_patch" must be true or false
       {"id":"a","_patch":true,"_delete":true} | cannot be both
       {"id":"a","_revision":-1}           | "_revision" must be from 0

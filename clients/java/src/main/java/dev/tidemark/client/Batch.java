@@ -27,6 +27,11 @@ public final class Batch {
     return put(id, with(fields, "_patch", true));
   }
 
+  /** As {@link #patch}, but makes a row of these fields if there is none. */
+  public Batch upsert(String id, Map<String, ?> fields) {
+    return patch(id, with(fields, "_upsert", true));
+  }
+
   /** As {@link #put}, unless the row already has this revision or a higher one. */
   public Batch put(String id, long revision, Map<String, ?> fields) {
     return put(id, with(fields, "_revision", revision));
@@ -34,6 +39,10 @@ public final class Batch {
 
   public Batch patch(String id, long revision, Map<String, ?> fields) {
     return patch(id, with(fields, "_revision", revision));
+  }
+
+  public Batch upsert(String id, long revision, Map<String, ?> fields) {
+    return upsert(id, with(fields, "_revision", revision));
   }
 
   public Batch delete(String id, long revision) {

@@ -72,6 +72,20 @@ class RowEditsTest {
   }
 
   @Test
+  void twoFeedsThatUpsertShareARowInEitherOrder() {
+    Map<String, ?> words = Map.of("title", "elm");
+    Map<String, ?> stock = Map.of("stock", 7);
+    client.write(NAME, new Batch().upsert("a", words).upsert("b", 3, stock).upsert("r1", stock));
+    long last =
+        client.write(NAME, new Batch().upsert("a", stock).upsert("b", words).upsert("r1", words));
+    SearchRequest.Builder both = where(Filter.eq("stock", 7)).text("elm").minChange(last);
+    assertThat(search(both).total()).isEqualTo(3);
+    compact();
+    assertThat(search(both).total()).isEqualTo(3);
+    assertThat(search(where(Filter.exists("price", true))).total()).isEqualTo(ROWS);
+  }
+
+  @Test
   void aRevisionOutlivesCompactionAndItsRow() {
     client.write(NAME, new Batch().put("r1", 17, Map.of("stock", 17)).delete("r2", 17));
     compact();

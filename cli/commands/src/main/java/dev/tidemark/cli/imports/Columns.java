@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Columns {
   static final String DELETE = "_delete";
   static final String PATCH = "_patch";
+  static final String UPSERT = "_upsert";
   static final String REVISION = "_revision";
-  static final List<String> KEYS = List.of(DELETE, PATCH, REVISION);
+  static final List<String> KEYS = List.of(DELETE, PATCH, UPSERT, REVISION);
 
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
   private static final Pattern EDGES = Pattern.compile("^_|_$");

@@ -55,7 +55,10 @@ final class CsvRows implements RowReader {
     this.names = distinct(header.names(), idAt(header.names(), options), doubts);
     this.headerNames = new HeaderNames(header.names(), idAt(header.names(), options));
     boolean edits =
-        options.patch || names.contains(Columns.PATCH) || names.contains(Columns.DELETE);
+        options.keepsOtherFields()
+            || names.contains(Columns.UPSERT)
+            || names.contains(Columns.PATCH)
+            || names.contains(Columns.DELETE);
     this.idAt = edits ? -1 : idAt(names, options);
     char separator = header.separator();
     this.records =

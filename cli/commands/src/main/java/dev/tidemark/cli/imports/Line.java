@@ -11,12 +11,20 @@ import java.util.Set;
  * @param json as {@link Row#line} writes it
  */
 @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
-record Line(long number, String id, boolean patch, boolean delete, Set<String> named, byte[] json) {
+record Line(
+    long number,
+    String id,
+    boolean patch,
+    boolean upsert,
+    boolean delete,
+    Set<String> named,
+    byte[] json) {
   /** What the record, its id and its array take beside their contents. */
   private static final int OVERHEAD_BYTES = 100;
 
   static Line of(long number, Row row, Set<String> named) {
-    return new Line(number, row.id(), row.edit().patch(), row.delete(), named, row.line());
+    return new Line(
+        number, row.id(), row.edit().patch(), row.edit().upsert(), row.delete(), named, row.line());
   }
 
   boolean isWholeRow() {

@@ -94,7 +94,10 @@ public final class ReadOptions {
   @Option(
       names = "--patch",
       description = "Change only the fields that each line gives, in rows that exist.")
-  public boolean patch;
+  boolean patch;
+
+  @Option(names = "--upsert", description = "As --patch, but make the rows that do not exist.")
+  boolean upsert;
 
   @Option(
       names = "--null",
@@ -113,6 +116,11 @@ public final class ReadOptions {
 
   public void declare(List<Field> fields) {
     declared = fields.stream().map(Field::name).collect(Collectors.toSet());
+  }
+
+  /** Whether every line leaves the fields alone that it does not give. */
+  public boolean keepsOtherFields() {
+    return patch || upsert;
   }
 
   /** Whether a flag has this very name for a column. */

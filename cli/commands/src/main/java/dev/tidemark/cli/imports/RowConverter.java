@@ -97,10 +97,11 @@ final class RowConverter {
         }
       }
       boolean delete = isSet(raw, Columns.DELETE);
-      boolean patch = !delete && (options.patch || isSet(raw, Columns.PATCH));
+      boolean upsert = !delete && (options.upsert || isSet(raw, Columns.UPSERT));
+      boolean patch = upsert || (!delete && (options.patch || isSet(raw, Columns.PATCH)));
       if (!patch) {
         ids.add(id);
-      } else if (options.replacing) {
+      } else if (options.replacing && !upsert) {
         patched.add(id);
       }
       var filled = new HashSet<String>();
@@ -113,6 +114,7 @@ final class RowConverter {
       var edit =
           new Edit(
               patch,
+              upsert,
               patch && raw.nullsAreWritten() ? emptiedBy(raw, uses) : List.of(),
               revisionOf(raw),
               List.of());

@@ -140,7 +140,7 @@ final class ShopifyRows implements RowReader {
   private Set<String> ownColumns(List<RawRow> variants) {
     var own = new HashSet<>(ofVariant);
     own.addAll(Columns.KEYS);
-    if (options.patch || variants.stream().anyMatch(this::isPatch)) {
+    if (options.keepsOtherFields() || variants.stream().anyMatch(this::isPatch)) {
       variants.getFirst().values().keySet().stream()
           .filter(Predicate.not(ofProduct::contains))
           .forEach(own::add);
@@ -154,8 +154,12 @@ final class ShopifyRows implements RowReader {
   }
 
   private boolean isPatch(RawRow line) {
-    return options.obeys(Columns.PATCH)
-        && line.values().get(Columns.PATCH) instanceof Cell cell
+    return isSet(line, Columns.PATCH) || isSet(line, Columns.UPSERT);
+  }
+
+  private boolean isSet(RawRow line, String key) {
+    return options.obeys(key)
+        && line.values().get(key) instanceof Cell cell
         && Objects.equals(cell.truth(), true);
   }
 

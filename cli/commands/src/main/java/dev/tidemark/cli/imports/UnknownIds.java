@@ -35,7 +35,7 @@ public final class UnknownIds {
   }
 
   void add(Line line) {
-    if (line.patch()) {
+    if (line.patch() && !line.upsert()) {
       patches++;
       ids.add(line.id());
       if (ids.size() == Limits.MAX_IDS) {

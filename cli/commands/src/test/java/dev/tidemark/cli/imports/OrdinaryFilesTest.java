@@ -135,6 +135,19 @@ class OrdinaryFilesTest extends FilesTest {
   }
 
   @Test
+  void aFlagOrAColumnMakesALineAnUpsert() throws IOException {
+    var edits = new ArrayList<Edit>();
+    try (RowSource source = open("id,price\n1,5\n", "--upsert")) {
+      source.forEach(specOf(source), (row, _) -> edits.add(row.edit()), () -> {});
+    }
+    try (RowSource source = open("id,price,_upsert\n1,5,true\n2,6,false\n")) {
+      source.forEach(specOf(source), (row, _) -> edits.add(row.edit()), () -> {});
+    }
+    var upsert = new Edit(true, true, List.of(), Edit.NO_REVISION, List.of());
+    assertThat(edits).containsExactly(upsert, upsert, Edit.NONE);
+  }
+
+  @Test
   void aPatchRemovesOnlyWhatIsSpelledNull() throws IOException {
     var edits = new ArrayList<Edit>();
     for (String file : List.of("id,a,price,_revision\n1,5,,7\n", "{'id':1,'a':5,'price':null}")) {

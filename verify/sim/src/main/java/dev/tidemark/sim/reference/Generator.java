@@ -237,6 +237,11 @@ final class Generator {
     return ids.stream().map(id -> line(write, id, target)).toList();
   }
 
+  /** The simulator has neither feature, and its rows have no values. */
+  private boolean hasValues() {
+    return has(Feature.CONDITIONS) || has(Feature.ADDED_VALUES);
+  }
+
   private Line line(int write, String id, String target) {
     Line.Kind kind =
         chance(has(Feature.NIGHTS) ? 0.3 : 0.15)
@@ -247,8 +252,7 @@ final class Generator {
       values.put(Schema.BY, String.valueOf(write));
       var fields = new TreeSet<>(has(Feature.ADDED_VALUES) ? addedFields : Set.<String>of());
       fields.add(Schema.TITLE);
-      // The simulator has neither, and its rows have no values for a dropped field to refuse.
-      if (has(Feature.CONDITIONS) || has(Feature.ADDED_VALUES)) {
+      if (hasValues()) {
         fields.addAll(List.of(Schema.STOCK, Schema.DAY));
       }
       fields.removeIf(field -> !mayName(field, target));
@@ -263,6 +267,9 @@ final class Generator {
     Line.Condition condition = condition();
     boolean conditional =
         has(Feature.CONDITIONS) && chance(0.25) && mayName(condition.field(), target);
+    if (kind == Line.Kind.PATCH && hasValues() && chance(0.3)) {
+      kind = Line.Kind.UPSERT;
+    }
     return new Line(
         write, kind, id, values, revision, conditional ? condition : null, night, false);
   }

@@ -40,7 +40,12 @@ public record Line(
   public enum Kind {
     PUT,
     PATCH,
-    DELETE
+    UPSERT,
+    DELETE;
+
+    public boolean keepsOtherFields() {
+      return this == PATCH || this == UPSERT;
+    }
   }
 
   /** The row's {@code stock} is at least the operand, or its {@code day} is that. */

@@ -86,6 +86,9 @@ public record Table(
 
   boolean ignores(Line line) {
     Row row = rows.get(line.id());
+    if (line.kind() == Line.Kind.UPSERT && row == null) {
+      return isStale(line);
+    }
     return isStale(line)
         || (line.kind() == Line.Kind.PATCH && row == null)
         || (line.condition() != null && (row == null || !line.condition().passes(row, this)));
@@ -139,7 +142,7 @@ public record Table(
           : this;
     }
     Revision last = revisionOf(line.id()).after(line);
-    Row old = line.kind() == Line.Kind.PATCH ? rows.get(line.id()) : null;
+    Row old = line.kind().keepsOtherFields() ? rows.get(line.id()) : null;
     Row base = old == null ? new Row(Map.of(), List.of()) : old;
     var row =
         new Row(

@@ -74,7 +74,10 @@ final class Bodies {
   private static ObjectNode row(Line line) {
     ObjectNode row = Json.REPLIES.createObjectNode().put("id", line.id());
     if (line.kind() != Line.Kind.PUT) {
-      row.put(line.kind() == Line.Kind.PATCH ? "_patch" : "_delete", true);
+      row.put(line.kind().keepsOtherFields() ? "_patch" : "_delete", true);
+    }
+    if (line.kind() == Line.Kind.UPSERT) {
+      row.put("_upsert", true);
     }
     if (line.revision() != 0) {
       row.put("_revision", line.revision());
