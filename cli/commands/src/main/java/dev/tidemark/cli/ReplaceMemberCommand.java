@@ -33,7 +33,7 @@ final class ReplaceMemberCommand implements Runnable {
     Member wanted = Member.parse(member);
     try (Wire wire = group.connect()) {
       Replacement.Outcome outcome =
-          Replacement.replace(Network.over(wire), group.coordinators, wanted, force);
+          Replacement.replace(Network.forCommand(wire), group.coordinators, wanted, force);
       String survivor =
           outcome.members().stream()
               .filter(each -> outcome.told().contains(each.id()))

@@ -166,7 +166,7 @@ public final class RemoteCatalog implements LiveCatalog {
 
   private MemberStatus leader() {
     Collection<MemberStatus> standings =
-        Poller.poll(Network.over(wire), List.copyOf(addresses), List.of()).values();
+        Poller.poll(Network.forCommand(wire), List.copyOf(addresses), List.of()).values();
     if (standings.isEmpty()) {
       throw Poller.nobodyAnswers(addresses);
     }
