@@ -268,19 +268,23 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Tells a coordinator's group, as an operator would, that its emptied disk is gone for good. */
-  public void giveUpDisk(LocalProcess coordinator) throws IOException, InterruptedException {
+  /**
+   * Tells a coordinator's group, as an operator would, that its emptied disk is gone for good, and
+   * says whether the command succeeded.
+   */
+  public boolean giveUpDisk(LocalProcess coordinator) throws IOException, InterruptedException {
     List<String> command =
         commands.tool(
             "replace-member",
             coordinator.id() + "=" + coordinator.address(),
             "--coordinators=" + coordinator.address(),
             "--force");
-    new ProcessBuilder(command)
-        .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .start()
-        .waitFor();
+    Process tool =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    return tool.waitFor() == 0;
   }
 
   /** Whether this machine's stand-in for S3 has ended by itself. */

@@ -13,6 +13,7 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.group.SeatNotes;
 import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.log.files.Opening;
@@ -95,6 +96,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private volatile boolean owesSkip;
 
   private final CompletableFuture<Witness> notes = new CompletableFuture<>();
+  private final @Nullable Tally tally;
   private final HealthReports health;
   private final ReplicatedLog log;
 
@@ -143,7 +145,11 @@ public final class CoordinatorProcess implements AutoCloseable {
                     config.snapshotEvery(),
                     replica,
                     new LogNews()));
-        notes.complete(roster.isAlone() ? keepTally() : peers::exchangeNotes);
+        tally = roster.isAlone() ? keepTally() : null;
+        notes.complete(
+            tally != null
+                ? tally
+                : new SeatNotes(peers::exchangeNotes, config.members(), roster::isBlank));
         wire.health().requireRelease(this::releaseConflict).warn(log::warning);
         PlannerLoop planner =
             parts.own(
@@ -393,6 +399,8 @@ public final class CoordinatorProcess implements AutoCloseable {
                         .thenApply(type::cast));
         case Call.Upgrade upgrade ->
             fence.guard(call, () -> upgrade(upgrade).thenApply(type::cast));
+        case Call.Unused _ when tally != null ->
+            fence.guard(call, () -> inbox.call(call).thenCompose(tally::onceWitnessed));
         case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
         case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
         case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
@@ -513,6 +521,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public CompletableFuture<Boolean> confirm(long raftTerm) {
       return log.confirm(raftTerm).thenApply(_ -> true);
+    }
+
+    @Override
+    public long witnessed() {
+      return tally == null ? Long.MAX_VALUE : tally.witnessed();
     }
 
     @Override

@@ -58,6 +58,11 @@ final class PlannerLoop implements AutoCloseable {
     /** How many backups the committed catalog has been filled from since this process started. */
     long restores();
 
+    /** As in {@link Tally#witnessed}. A larger group keeps no tally. */
+    default long witnessed() {
+      return Long.MAX_VALUE;
+    }
+
     Set<String> peers();
 
     void send(String peer, ToPeer message);

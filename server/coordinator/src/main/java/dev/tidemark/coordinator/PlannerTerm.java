@@ -71,6 +71,11 @@ final class PlannerTerm {
           }
 
           @Override
+          public long witnessed() {
+            return around.witnessed();
+          }
+
+          @Override
           public void consult(Adviser.Question question) {
             advisers.think(question, answered::add);
           }

@@ -6,13 +6,14 @@ import dev.tidemark.coordinator.disk.TallyFile;
 import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Lets the store show that a lone coordinator has started on an older copy of its directory. Such a
@@ -23,7 +24,9 @@ import java.util.stream.Stream;
  * directory whose count is below the store's is not the one that it last ran on.
  *
  * <p>No change waits for a note. Small writes need no store, and a coordinator that waited for a
- * full one could never be told to drop a collection.
+ * full one could never be told to drop a collection. A copy from after the last note thus starts,
+ * and needs the files and the stamp that its catalog names. So deletes do wait: see {@link
+ * #witnessed}.
  */
 final class Tally implements Witness {
   /** The least time between two notes, each of which costs a few calls to the store. */
@@ -39,15 +42,27 @@ final class Tally implements Witness {
   private final Consumer<String> old;
   private final Consumer<IOException> failed;
 
+  private record Waiter(long position, CompletableFuture<Boolean> done) {}
+
+  private volatile long witnessed;
+
   // Confined to the thread.
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long count;
   private long countedPosition = -1;
   private boolean compared;
   private CompletableFuture<?> noting = completedFuture(null);
+  private CompletableFuture<?> tidying = completedFuture(null);
   private long dueMs = Long.MIN_VALUE;
 
-  /** Whether the last note is to be sent again, since the store has yet to take it or tidy up. */
+  /** The notes of the last count that the store has taken from this process. */
+  private List<String> taken = List.of();
+
+  /** Whether the store has yet to take the present count. */
   private boolean repeats;
+
+  /** Whether the store had over {@link #MAX_NOTES} when it was last listed. */
+  private boolean crowded;
 
   /**
    * Has yet to compare.
@@ -76,15 +91,18 @@ final class Tally implements Witness {
   /** The group's other notes. It fails on an old copy, which thus never starts. */
   @Override
   public CompletableFuture<List<String>> exchange(long group, List<String> notes) {
-    return store
-        .exchange(group, notes)
+    if (notes.contains(Tenancy.IS_EVICTED)) {
+      return store.exchange(group, notes);
+    }
+    return CompletableFuture.supplyAsync(() -> TallyLadder.above(count), thread)
+        .thenCompose(above -> find(group, above, notes))
         .thenComposeAsync(
             all -> {
               compare(all);
               if (compared || !all.contains(Tenancy.MARKED)) {
                 return completedFuture(all);
               }
-              noteAfter(group, all);
+              note(group);
               compared = true;
               return noting.thenApply(_ -> all);
             },
@@ -92,12 +110,55 @@ final class Tally implements Witness {
         .thenApply(Tenancy::withoutTallies);
   }
 
+  private CompletableFuture<List<String>> find(long group, List<String> above, List<String> notes) {
+    return store
+        .exchange(group, Tenancy.with(Tenancy.FIND_ONLY, Tenancy.with(TallyLadder.COMPLETE, above)))
+        .thenCompose(
+            found ->
+                notes.isEmpty() && found.containsAll(List.of(TallyLadder.COMPLETE, Tenancy.MARKED))
+                    ? completedFuture(found)
+                    : store.exchange(group, notes));
+  }
+
+  /**
+   * The position of the catalog before which no copy can start, so that what only those name may be
+   * deleted. A store that can be read but takes no note does not hold this back, since it may be
+   * full, and then only deletes can mend it.
+   */
+  long witnessed() {
+    return witnessed;
+  }
+
+  /** Gives {@code reply} once the present position is {@link #witnessed}. */
+  <R> CompletableFuture<R> onceWitnessed(R reply) {
+    var done = new CompletableFuture<Boolean>();
+    thread.execute(
+        () -> {
+          waiters.add(new Waiter(position.getAsLong(), done));
+          witness(witnessed);
+        });
+    return done.thenApply(_ -> reply);
+  }
+
+  private void witness(long reached) {
+    long highest = Math.max(witnessed, reached);
+    witnessed = highest;
+    while (!waiters.isEmpty() && waiters.element().position() <= highest) {
+      waiters.remove().done().complete(true);
+    }
+  }
+
   /** For the thread. */
   void tick(long group, long nowMs) {
     boolean hasNews = repeats || position.getAsLong() != countedPosition;
     if (compared && hasNews && noting.isDone() && nowMs >= dueMs) {
       dueMs = nowMs + PERIOD_MS;
-      follow(store.exchange(group, List.of(nextNote())));
+      if (crowded) {
+        witness(position.getAsLong());
+        tidy(group);
+      } else {
+        note(group);
+      }
     }
   }
 
@@ -112,17 +173,31 @@ final class Tally implements Witness {
     }
   }
 
-  /** The start waits for this note, so it goes by the listing that it has just been given. */
-  private void noteAfter(long group, List<String> listed) {
-    follow(
+  private void note(long group) {
+    raiseCount();
+    long tried = position.getAsLong();
+    List<String> notes = TallyLadder.notes(count);
+    List<String> added = notes.stream().filter(note -> !taken.contains(note)).toList();
+    noting =
         store
-            .exchange(group, List.of(nextNote(), Tenancy.ADD_ONLY))
-            .thenApply(
-                added -> Stream.concat(listed.stream(), added.stream()).distinct().toList()));
+            .exchange(group, Tenancy.with(Tenancy.ADD_ONLY, added))
+            .thenAcceptAsync(
+                reply -> {
+                  if (reply.containsAll(Tenancy.with(Tenancy.MARKED, added))) {
+                    taken = notes;
+                    repeats = false;
+                    witness(countedPosition);
+                    tidy(group);
+                  } else if (reply.contains(Tenancy.MARKED)) {
+                    witness(tried);
+                  }
+                },
+                thread)
+            .exceptionally(_ -> null);
   }
 
   /** A count that ran on through an outage of the store would hide what another copy does next. */
-  private String nextNote() {
+  private void raiseCount() {
     if (!repeats) {
       countedPosition = position.getAsLong();
       try {
@@ -134,16 +209,20 @@ final class Tally implements Witness {
       count++;
       repeats = true;
     }
-    return Tenancy.tallyNote(count);
   }
 
-  private void follow(CompletableFuture<List<String>> exchange) {
-    noting =
-        exchange
+  /** Has the store delete outdated rungs, and put back lost ones. Nothing waits for its listing. */
+  private void tidy(long group) {
+    if (!tidying.isDone()) {
+      return;
+    }
+    tidying =
+        store
+            .exchange(group, taken)
             .thenAcceptAsync(
                 all -> {
                   compare(all);
-                  repeats = Tenancy.tally(all) < count || all.size() > MAX_NOTES;
+                  crowded = all.size() > MAX_NOTES;
                 },
                 thread)
             .exceptionally(_ -> null);

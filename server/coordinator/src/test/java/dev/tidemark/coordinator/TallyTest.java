@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TallyTest {
   private static final long GROUP = 7;
@@ -29,6 +31,8 @@ class TallyTest {
   private final List<String> evidence = new ArrayList<>();
   private ObjectStore store;
   private boolean full;
+  private boolean down;
+  private boolean lists = true;
   private long position;
   private long nowMs;
 
@@ -69,13 +73,15 @@ class TallyTest {
   }
 
   @Test
-  void theStoreKeepsOneNoteAndAnIdleCatalogAddsNone() throws IOException {
+  void theStoreKeepsOnlyTheLastCountsNotesAndAnIdleCatalogAddsNone() throws IOException {
     Tally tally = start("own");
+    change(tally);
+    change(tally);
     change(tally);
     change(tally);
     tally.tick(GROUP, nowMs + Tally.PERIOD_MS);
 
-    assertThat(notes()).containsExactly(Tenancy.tallyNote(3), Tenancy.MARKED);
+    assertThat(notes()).containsExactly("tally-0", "tally-4", "tally-5", Tenancy.MARKED);
     assertThat(tally.exchange(GROUP, List.of())).isCompletedWithValue(List.of(Tenancy.MARKED));
   }
 
@@ -97,18 +103,21 @@ class TallyTest {
     var kept = new LinkedHashSet<>(List.of(Tenancy.MARKED));
     Witness hoarder =
         (_, notes) -> {
+          if (notes.contains(Tenancy.FIND_ONLY)) {
+            return completedFuture(List.of(Tenancy.MARKED));
+          }
           kept.addAll(notes);
           kept.remove(Tenancy.ADD_ONLY);
           return completedFuture(List.copyOf(kept));
         };
-    LongStream.range(1, Tally.MAX_NOTES).mapToObj(Tenancy::tallyNote).forEach(kept::add);
+    LongStream.rangeClosed(0, Tally.MAX_NOTES).mapToObj(Tenancy::tallyNote).forEach(kept::add);
     new TallyFile(dir.resolve("own")).write(Tally.MAX_NOTES);
     Tally tally = open("own", hoarder);
     assertThat(tally.exchange(GROUP, List.of())).isCompleted();
     change(tally);
     change(tally);
 
-    assertThat(kept).hasSize(Tally.MAX_NOTES + 1);
+    assertThat(kept).last().isEqualTo(Tenancy.tallyNote(Tally.MAX_NOTES + 1));
   }
 
   @Test
@@ -117,21 +126,80 @@ class TallyTest {
     store.removeMark(new StoreId(GROUP, 1));
     change(tally);
 
-    assertThat(notes()).containsExactly(Tenancy.tallyNote(1));
+    assertThat(notes()).containsExactly("tally-0", "tally-1");
   }
 
   @Test
-  void aStartWaitsForOneListingAndHasRaisedTheTallyByThen() throws IOException {
-    var asked = new ArrayList<List<String>>();
-    Witness watched =
-        (group, notes) -> {
-          asked.add(notes);
-          return exchange(group, notes);
-        };
+  void onlyTheFirstStartNeedsAListingAndEachHasRaisedTheTallyByItsEnd() throws IOException {
+    start("own");
+    copy();
+    lists = false;
+    start("own");
 
-    assertThat(open("own", watched).exchange(GROUP, List.of())).isCompleted();
-    assertThat(asked).filteredOn(notes -> !notes.contains(Tenancy.ADD_ONLY)).hasSize(1);
-    assertThat(notes()).containsExactly(Tenancy.tallyNote(1), Tenancy.MARKED);
+    assertThat(starts("copy")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_020, 1_800_000_000_000L})
+  void everyLowerCountIsRefusedWithoutAListingThoughOldNotesComeLate(long first)
+      throws IOException {
+    new TallyFile(dir.resolve("own")).write(first);
+    Tally tally = start("own");
+    for (long count = first + 1; count < first + 10; count++, change(tally)) {
+      for (long old = first; old < count; old++) {
+        exchange(GROUP, TallyLadder.notes(old)).join();
+        new TallyFile(dir.resolve("copy")).write(old);
+        lists = false;
+        assertThat(starts("copy")).as("%d below %d", old, count).isFalse();
+        lists = true;
+      }
+    }
+    lists = false;
+    assertThat(starts("missing")).isFalse();
+    start("own");
+  }
+
+  @Test
+  void theOneNoteOfAnEarlierReleaseIsFoundToo() throws IOException {
+    exchange(GROUP, List.of("tally-13")).join();
+    new TallyFile(dir.resolve("copy")).write(9);
+    new TallyFile(dir.resolve("own")).write(13);
+
+    assertThat(starts("copy")).isFalse();
+    start("own");
+    lists = false;
+    assertThat(starts("copy")).isFalse();
+  }
+
+  @Test
+  void aPositionIsWitnessedOnlyOnceNoEarlierCopyCanStart() throws IOException {
+    Tally tally = start("own");
+    down = true;
+    change(tally);
+    copy();
+    change(tally);
+    CompletableFuture<String> reply = tally.onceWitnessed("unused files");
+    assertThat(tally.witnessed()).isZero();
+
+    down = false;
+    lists = false;
+    tally.tick(GROUP, nowMs += Tally.PERIOD_MS);
+    assertThat(tally.witnessed()).isEqualTo(1);
+    assertThat(reply).isNotDone();
+
+    tally.tick(GROUP, nowMs += Tally.PERIOD_MS);
+    assertThat(reply).isCompleted();
+    assertThat(starts("copy")).isFalse();
+  }
+
+  @Test
+  void aFullStoreHoldsNoDeleteBack() throws IOException {
+    Tally tally = start("own");
+    full = true;
+    change(tally);
+    change(tally);
+
+    assertThat(tally.witnessed()).isEqualTo(position);
   }
 
   private void change(Tally tally) {
@@ -170,8 +238,14 @@ class TallyTest {
 
   private CompletableFuture<List<String>> exchange(long group, List<String> notes) {
     try {
-      if (full && !notes.isEmpty()) {
-        throw new IOException("no space left");
+      if (down) {
+        throw new IOException("the store is down");
+      } else if (full && notes.contains(Tenancy.ADD_ONLY)) {
+        return completedFuture(List.of(Tenancy.MARKED));
+      } else if (!lists
+          && !notes.contains(Tenancy.ADD_ONLY)
+          && !notes.contains(Tenancy.FIND_ONLY)) {
+        return new CompletableFuture<>();
       }
       return completedFuture(store.tenancy().exchangeNotes(group, notes));
     } catch (IOException e) {

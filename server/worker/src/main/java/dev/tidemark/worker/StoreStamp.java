@@ -7,12 +7,13 @@ import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,9 @@ final class StoreStamp {
   private volatile @Nullable String trouble;
   private volatile List<Long> listed = List.of();
   private CompletableFuture<Boolean> turning = CompletableFuture.completedFuture(true);
+
+  /** Stamps that the catalog has left behind. Only a turn uses it, and those never overlap. */
+  private final Set<Long> retired = new HashSet<>();
 
   StoreStamp(Tenancy store, Wire wire, CatalogClient catalog) {
     this.store = store;
@@ -107,7 +111,7 @@ final class StoreStamp {
     if (latest == proposed) {
       // These were all proposed before this turn began, so the catalog can take none of them now.
       listed = List.of();
-      remove(Stream.concat(Stream.of(old), strays.stream()).distinct().toList());
+      retire(strays, before);
     } else {
       remove(List.of(proposed));
     }
@@ -121,13 +125,32 @@ final class StoreStamp {
     }
   }
 
+  /**
+   * A lone coordinator can start on a slightly older copy of its directory. If the stamp that this
+   * records were gone, the store would pass for a copy (OldCopyTest). So a stamp stays until a
+   * later one is witnessed.
+   */
+  private void retire(List<Long> strays, Call.Stamp replaced) {
+    strays.stream().limit(Math.max(0, MAX_STRAYS - retired.size())).forEach(retired::add);
+    if (replaced.witnessed()) {
+      retired.remove(replaced.stamp());
+      remove(List.copyOf(retired));
+      retired.clear();
+    }
+    if (replaced.stamp() != 0 && retired.size() <= MAX_STRAYS) {
+      retired.add(replaced.stamp());
+    }
+  }
+
   /** Finds the stamps that crashes and failed deletes have left, for the next turn to remove. */
   void findStrays() throws IOException {
     listed = store.stamps(wire.cluster()).stream().limit(MAX_STRAYS).toList();
   }
 
   private void remove(List<Long> stamps) {
-    store.removeStamps(wire.cluster(), stamps);
+    if (!stamps.isEmpty()) {
+      store.removeStamps(wire.cluster(), stamps);
+    }
   }
 
   /** The catalog's stamp, which this store must have. */

@@ -83,6 +83,8 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   /** The directory that its node reads, or null for whichever the worker has. */
   volatile Path nodesStore;
 
+  volatile boolean witnessed = true;
+
   /** How many more times the node that is asked has no store. */
   final AtomicLong abstentions = new AtomicLong();
 
@@ -166,7 +168,9 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
               new Call.Store(mark.updateAndGet(old -> old == 0 ? proposed : old), true);
           case Call.Restamp(long expected, long proposed) ->
               new Call.Stamp(
-                  stamp.updateAndGet(old -> old == expected ? proposed : old), List.of(address));
+                  stamp.updateAndGet(old -> old == expected ? proposed : old),
+                  List.of(address),
+                  witnessed);
           case Call.Admit admit -> new Call.Admitted(earlier(admit.write()).orElse(null), rules, 0);
           case Call.Locate _ ->
               new Call.Located(

@@ -207,7 +207,22 @@ class StoreClaimTest extends WorkerFixture {
     assertThat(failureOf(new Job.Sweep(0))).isNull();
     seal(rows(10, 20));
 
-    assertThat(store.tenancy().stamps(FakeCoordinator.GROUP)).hasSize(1).doesNotContain(1L);
+    assertThat(store.tenancy().stamps(FakeCoordinator.GROUP)).hasSize(2).doesNotContain(1L);
+  }
+
+  @Test
+  void noStampGoesWhileACatalogThatRecordsItCanComeBack() throws Exception {
+    store.tenancy().addStamp(FakeCoordinator.GROUP, 1);
+    coordinator.witnessed = false;
+    restart("");
+    List<Long> before = store.tenancy().stamps(FakeCoordinator.GROUP);
+
+    assertThat(failureOf(new Job.Sweep(0))).isNull();
+    seal(rows(10, 20));
+
+    assertThat(store.tenancy().stamps(FakeCoordinator.GROUP))
+        .containsAll(before)
+        .hasSizeGreaterThan(before.size());
   }
 
   @Test

@@ -143,7 +143,7 @@ class CoordinatorGroupTest {
     Eventually.holds(() -> assertThat(emptied.log()).content().contains(command));
     assertThat(new Http(emptied.url()).get("/readyz").status()).isEqualTo(503);
 
-    cluster.giveUpDisk(emptied);
+    assertThat(cluster.giveUpDisk(emptied)).as(command).isTrue();
     try {
       writer.writeAndFindAll();
     } catch (TidemarkException e) {

@@ -1,5 +1,7 @@
 package dev.tidemark.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,10 +10,8 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
-import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.coordinator.disk.TallyFile;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
@@ -27,9 +27,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +49,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @EnabledOnOs(OS.LINUX)
 @Execution(ExecutionMode.CONCURRENT)
 class OldCopyTest {
+  private static final CreateRequest SHOP =
+      CreateRequest.of(1, 1, List.of(Field.of("n", FieldType.LONG)));
+
   private final String address = "127.0.0.1:" + Ports.next(Set.of());
   private final int nodePort = Ports.next(Set.of());
   private final Map<String, Process> running = new HashMap<>();
@@ -70,10 +75,9 @@ class OldCopyTest {
         "--port=" + Ports.next(Set.of()),
         "--http-port=" + Ports.next(Set.of()));
     startNode();
-    var shop = CreateRequest.of(1, 1, List.of(Field.of("n", FieldType.LONG)));
     Eventually.holds(
-        () -> assertThatCode(() -> client.admin().create("shop", shop)).doesNotThrowAnyException());
-    write(0);
+        () -> assertThatCode(() -> client.admin().create("shop", SHOP)).doesNotThrowAnyException());
+    seal("p0");
   }
 
   @AfterEach
@@ -86,7 +90,7 @@ class OldCopyTest {
   @Test
   void aCopyFromBeforeItsLastStartAcknowledgesNothingUntilTheLossIsAccepted() throws IOException {
     kill("coordinator");
-    Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
+    copy();
     startCoordinator("c1");
     writeThreeMore();
     kill("coordinator");
@@ -99,7 +103,7 @@ class OldCopyTest {
     copyWhileItRuns();
     writeThreeMore();
     long copied = new TallyFile(dir.resolve("copy/tally")).read();
-    Eventually.holds(() -> assertThat(Tenancy.tally(notes())).isGreaterThan(copied));
+    Eventually.holds(() -> assertThat(Tenancy.tally(names("groups"))).isGreaterThan(copied));
     kill("coordinator");
     kill("node");
     startNode();
@@ -124,13 +128,37 @@ class OldCopyTest {
   }
 
   @Test
-  @KnownBug(id = "LOG-32", fails = "a copy of the cluster's store|OBJECT_LOST", race = true)
   void numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore() throws IOException {
     loseWritesThatTheStoreNeverHeardOf();
 
     assertThat(writeWithANewNode()).as("a number that was never given out").isGreaterThan(lost);
     assertThat(search(0).version()).isGreaterThan(lostVersion);
     assertIsLost(lost);
+  }
+
+  @Test
+  void aCopyThatNothingShowsStillFindsItsSegmentsAndItsStamp() throws IOException {
+    Path obstacle = blockNotes();
+    copyWhileItRuns();
+    client.admin().drop("shop");
+    client.admin().create("shop", SHOP);
+    // A turn of the stamp removes older ones, and two take longer than unused files usually stay.
+    var stamps = new HashSet<>(names("stamps"));
+    int before = stamps.size();
+    Eventually.holds(
+        () -> {
+          seal("p1");
+          stamps.addAll(names("stamps"));
+          assertThat(stamps).hasSizeGreaterThan(before + 2);
+        });
+    kill("coordinator");
+    kill("node");
+    Trees.delete(dir.resolve("n1"));
+    Files.delete(obstacle);
+    startCoordinator("copy");
+    startNode();
+
+    assertThat(search(seal("p4")).hits()).extracting(Hit::id).containsExactlyInAnyOrder("p0", "p4");
   }
 
   @Test
@@ -161,6 +189,7 @@ class OldCopyTest {
           assertThat(replies).map(reply -> reply.getNow(0)).doesNotContain(200);
         },
         "it is an old copy");
+    putDeletedFilesBack();
     assertGoesOnOnceTheLossIsAccepted();
   }
 
@@ -199,8 +228,25 @@ class OldCopyTest {
   private void copyWhileItRuns() {
     List<ProcessHandle> coordinator = List.of(running.get("coordinator").toHandle());
     LocalProcess.signal(coordinator, "STOP");
-    Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
+    copy();
     LocalProcess.signal(coordinator, "CONT");
+  }
+
+  /** It also backs up the collection's files, which a later compaction may delete. */
+  private void copy() {
+    Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
+    List<ProcessHandle> worker = List.of(running.get("worker").toHandle());
+    LocalProcess.signal(worker, "STOP");
+    Trees.copy(dir.resolve("store/1"), dir.resolve("files"));
+    LocalProcess.signal(worker, "CONT");
+  }
+
+  private void putDeletedFilesBack() throws IOException {
+    try (Stream<Path> files = Files.list(dir.resolve("files"))) {
+      for (Path file : files.toList()) {
+        Files.move(file, dir.resolve("store/1").resolve(file.getFileName()), ATOMIC_MOVE);
+      }
+    }
   }
 
   private void writeThreeMore() {
@@ -210,16 +256,28 @@ class OldCopyTest {
     lostVersion = client.search("shop", SearchRequest.builder().minChange(lost).build()).version();
   }
 
-  /** With the last tally, the copy is as one that was made after the store's last note. */
   private void loseWritesThatTheStoreNeverHeardOf() throws IOException {
+    Path obstacle = blockNotes();
     copyWhileItRuns();
     writeThreeMore();
     kill("coordinator");
-    new TallyFile(dir.resolve("copy/tally")).write(new TallyFile(dir.resolve("c1/tally")).read());
+    Files.delete(obstacle);
   }
 
-  private List<String> notes() throws IOException {
-    try (Stream<Path> files = Files.list(dir.resolve("store/groups"))) {
+  /**
+   * Draws out the second between two notes. Each exchange of them first reads one name, where this
+   * leaves a link to itself. The rest of the store works.
+   */
+  private Path blockNotes() throws IOException {
+    Path groups = dir.resolve("store/groups");
+    Eventually.holds(() -> assertThat(groups).isDirectoryContaining("glob:**.tally-0"));
+    Eventually.holds(() -> assertThat(dir.resolve("store/clusters")).isNotEmptyDirectory());
+    Path link = groups.resolve(names("clusters").getFirst() + "." + Tenancy.EVICTED);
+    return Files.createSymbolicLink(link, link);
+  }
+
+  private List<String> names(String folder) throws IOException {
+    try (Stream<Path> files = Files.list(dir.resolve("store").resolve(folder))) {
       return files.map(file -> file.getFileName().toString().replaceFirst(".*\\.", "")).toList();
     }
   }
@@ -232,12 +290,20 @@ class OldCopyTest {
   }
 
   private long write(int n) {
+    return write("{\"id\": \"p%d\", \"n\": %d}".formatted(n, n));
+  }
+
+  /** Too large for the tail, so a worker uploads it. */
+  private long seal(String id) {
+    return write("{\"id\": \"%s\"%s}".formatted(id, " ".repeat(200_000)));
+  }
+
+  private long write(String row) {
     Eventually.holds(
         () -> assertThatCode(() -> client.admin().status("shop")).doesNotThrowAnyException());
     Eventually.settled(client, "shop");
-    var row = new Batch();
-    row.put("p" + n, Map.of("n", n));
-    long change = client.write("shop", row);
+    long change =
+        client.writeAsync("shop", row.getBytes(UTF_8), UUID.randomUUID().toString()).join();
     Eventually.settled(client, "shop");
     return change;
   }

@@ -30,6 +30,14 @@ public final class OutputBuffer {
     void confirm();
 
     void send(String peer, ToPeer message);
+
+    /**
+     * No catalog from before this position can come back unnoticed. A lone coordinator's can, on an
+     * older copy of its directory, until the store has heard of a later one.
+     */
+    default long witnessed() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Past this many, records gather and then share one batch. */
@@ -104,6 +112,16 @@ public final class OutputBuffer {
   /** Has what is said now wait for a new batch, even if that holds no record. */
   public void proveLeadership() {
     urgent = true;
+  }
+
+  /** The catalog's position once every record so far is committed. */
+  public long position() {
+    return committedPosition + inFlight.size() + (records.isEmpty() ? 0 : 1);
+  }
+
+  /** Whether what only catalogs from before {@code position} name may be deleted from the store. */
+  public boolean isWitnessed(long position) {
+    return position <= io.witnessed();
   }
 
   public int heldCount() {

@@ -39,6 +39,9 @@ final class Calls {
 
   private int restamps;
 
+  /** A position at which the catalog had its present stamp, or 0 until a worker first asks. */
+  private long stampedBy;
+
   /** How many messages and answers may wait for the log. */
   private static final int MAX_HELD = 50_000;
 
@@ -251,6 +254,9 @@ final class Calls {
     if (call.proposed() != call.expected()
         && call.expected() == planner.catalog().provenance().stamp()) {
       planner.record(new CatalogRecord.StoreStamped(call.proposed()));
+      stampedBy = planner.output().position();
+    } else if (stampedBy == 0) {
+      stampedBy = planner.output().position();
     }
     long stamp = planner.catalog().provenance().stamp();
     List<NodeState> live = planner.nodes().stream().filter(NodeState::isLive).toList();
@@ -262,7 +268,8 @@ final class Calls {
         stamp,
         IntStream.range(0, asked)
             .mapToObj(i -> nodes.get(i * nodes.size() / asked).info().address())
-            .toList());
+            .toList(),
+        planner.output().isWitnessed(stampedBy));
   }
 
   private void describe(CollectionRuntime runtime, Outcome<Object> outcome) {

@@ -619,8 +619,9 @@ public sealed interface Call<R> {
    * The store's latest stamp, or 0.
    *
    * @param readers the addresses of a few query nodes, which are up if any is
+   * @param witnessed whether no catalog with an earlier stamp can come back, so that those may go
    */
-  record Stamp(long stamp, List<String> readers) {}
+  record Stamp(long stamp, List<String> readers, boolean witnessed) {}
 
   /** A call about the cells of a service that answers with them. */
   sealed interface OnCells extends Call<Cells> {

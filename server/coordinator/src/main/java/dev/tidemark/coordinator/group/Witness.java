@@ -15,14 +15,15 @@ public interface Witness {
   /** Has the witness keep the replacements in {@code members}, and returns all that it knows. */
   default CompletableFuture<List<Member>> consult(long group, List<Member> members) {
     List<String> notes =
-        members.stream()
-            .filter(m -> m.generation() > 0)
-            .map(m -> m.generation() + " " + m)
-            .toList();
+        members.stream().filter(m -> m.generation() > 0).map(Witness::note).toList();
     return exchange(group, notes).thenApply(all -> all.stream().map(Witness::parse).toList());
   }
 
-  private static Member parse(String note) {
+  static String note(Member replacement) {
+    return replacement.generation() + " " + replacement;
+  }
+
+  static Member parse(String note) {
     int space = note.indexOf(' ');
     Member member = Member.parse(note.substring(space + 1));
     return new Member(member.id(), member.address(), Long.parseLong(note.substring(0, space)));

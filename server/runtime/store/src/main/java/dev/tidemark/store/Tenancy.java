@@ -1,17 +1,15 @@
 package dev.tidemark.store;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeSet;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -32,18 +30,24 @@ public final class Tenancy {
   /** Not saved, but sent in place of notes, to ask only whether the group is {@link #EVICTED}. */
   public static final String IS_EVICTED = "evicted?";
 
-  /** Not saved, but sent with notes that are to be added without listing the others. */
+  /**
+   * Not saved, but sent with notes that are to be added in their order, in a place with the mark.
+   * The reply has those that the store took.
+   */
   public static final String ADD_ONLY = "add-only";
+
+  /** Not saved, but sent with notes to ask which of them a place with the mark has. */
+  public static final String FIND_ONLY = "find-only";
 
   private static final Logger LOG = LoggerFactory.getLogger(Tenancy.class);
 
   private static final String PROBE = "probe";
 
-  /** What the note of a lone coordinator's count begins with. Only the highest is kept. */
+  /** What the note of a lone coordinator's count begins with. */
   private static final String TALLY = "tally-";
 
   /** For each group, the members that were replaced, its tally, and whether it is evicted. */
-  private static final String GROUPS = "groups/";
+  static final String GROUPS = "groups/";
 
   /** For each group, where its members have listened. */
   private static final String ADDRESSES = "addresses/";
@@ -56,13 +60,12 @@ public final class Tenancy {
 
   private final Backend anywhere;
   private final ConfinedBackend own;
-
-  /** The key of the mark that a listing last found. It proves nothing until it is read again. */
-  private volatile String lastMark = "";
+  private final MarkFinder marks;
 
   Tenancy(Backend anywhere, ConfinedBackend own) {
     this.anywhere = anywhere;
     this.own = own;
+    marks = new MarkFinder(anywhere);
   }
 
   /** The clusters that have a mark here. */
@@ -150,7 +153,11 @@ public final class Tenancy {
     return anywhere.has(prefix(GROUPS, group) + EVICTED);
   }
 
-  /** Adds to a coordinator group's notes, and returns them all, unless {@link #ADD_ONLY}. */
+  /**
+   * Adds to a coordinator group's notes, and returns them all. It deletes the tallies that {@code
+   * notes} lacks and has a higher one than. That takes a listing, which {@link #IS_EVICTED}, {@link
+   * #ADD_ONLY} and {@link #FIND_ONLY} do without.
+   */
   public List<String> exchangeNotes(long group, List<String> notes) throws IOException {
     if (isEvicted(group)) {
       return List.of(EVICTED); // Its mark is gone.
@@ -160,60 +167,66 @@ public final class Tenancy {
     }
     // A group that has restarted needs its notes before it can say which store is its own.
     Backend place = own.wasProven() ? own : anywhere;
-    Future<Boolean> mark = lookForMark(group);
-    List<String> found = notes.contains(ADD_ONLY) ? List.of() : read(place, GROUPS, group);
-    boolean marked = await(mark);
-    List<String> added =
-        (marked ? notes : withoutTallies(notes))
-            .stream().filter(note -> !note.equals(ADD_ONLY)).toList();
-    List<String> all = addTo(found, place, prefix(GROUPS, group), added);
+    boolean marked = marks.hasMark(group);
+    var named = new ArrayList<>(notes);
+    List<String> reply;
+    if (named.remove(FIND_ONLY)) {
+      reply = marked ? find(group, named) : List.of();
+    } else if (named.remove(ADD_ONLY)) {
+      reply = marked ? addUntilRefused(place, group, named) : List.of();
+    } else {
+      reply = listAndAdd(place, group, marked ? notes : withoutTallies(notes));
+    }
+    // A volume may have been unmounted meanwhile, and a bare mount point lacks every note.
+    return marked && (!own.isMountable() || marks.hasMark(group)) ? with(MARKED, reply) : reply;
+  }
+
+  /** The notes, and one of the words that are not saved. */
+  public static List<String> with(String word, List<String> notes) {
+    return Stream.concat(notes.stream(), Stream.of(word)).toList();
+  }
+
+  private List<String> find(long group, List<String> notes) throws IOException {
+    var looks = new LinkedHashMap<String, FutureTask<Boolean>>();
+    for (String note : notes) {
+      looks.put(note, new FutureTask<>(() -> anywhere.has(key(prefix(GROUPS, group), note))));
+    }
+    looks.values().forEach(Thread::startVirtualThread);
+    var found = new ArrayList<String>();
+    for (var look : looks.entrySet()) {
+      if (Interruptible.await(look.getValue())) {
+        found.add(look.getKey());
+      }
+    }
+    return found;
+  }
+
+  private static List<String> addUntilRefused(Backend place, long group, List<String> notes) {
+    var taken = new ArrayList<String>();
+    try {
+      for (String note : notes) {
+        put(place, prefix(GROUPS, group), note);
+        taken.add(note);
+      }
+    } catch (IOException e) {
+      LOG.debug("the store can be read, but takes no note", e);
+    }
+    return taken;
+  }
+
+  private static List<String> listAndAdd(Backend place, long group, List<String> notes)
+      throws IOException {
+    List<String> all = addTo(read(place, GROUPS, group), place, prefix(GROUPS, group), notes);
+    long highest = tally(notes);
     List<String> outdated =
         all.stream()
-            .filter(note -> isTally(note) && countOf(note) < tally(notes))
+            .filter(note -> isTally(note) && countOf(note) < highest && !notes.contains(note))
             .map(note -> prefix(GROUPS, group) + note)
             .toList();
-    if (marked && !outdated.isEmpty()) {
+    if (!outdated.isEmpty()) {
       tidy(place, outdated);
     }
-    return marked ? Stream.concat(all.stream(), Stream.of(MARKED)).toList() : all;
-  }
-
-  /**
-   * A bucket is searched for the mark while its notes are listed. A directory is searched first: if
-   * its volume were mounted meanwhile, a bare mount point's lack of notes would count.
-   */
-  private Future<Boolean> lookForMark(long group) {
-    var look = new FutureTask<>(() -> hasMark(group));
-    if (own.isMountable()) {
-      look.run();
-    } else {
-      Thread.startVirtualThread(look);
-    }
-    return look;
-  }
-
-  private boolean hasMark(long group) throws IOException {
-    String known = lastMark;
-    if (known.startsWith(StoreId.prefix(group)) && anywhere.has(known)) {
-      return true;
-    }
-    Optional<String> mark =
-        anywhere.listAll(StoreId.FOLDER, "").stream()
-            .filter(key -> StoreId.clusterOf(key).equals(Optional.of(group)))
-            .findFirst();
-    mark.ifPresent(key -> lastMark = key);
-    return mark.isPresent();
-  }
-
-  private static boolean await(Future<Boolean> look) throws IOException {
-    try {
-      return look.get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while looking for the store's mark");
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
-    }
+    return all;
   }
 
   public static String tallyNote(long count) {
@@ -248,12 +261,18 @@ public final class Tenancy {
     var all = new TreeSet<>(found);
     for (String note : notes) {
       if (all.add(note)) {
-        place.put(
-            prefix + URLEncoder.encode(note, StandardCharsets.UTF_8),
-            Payload.of((note + "\n").getBytes(StandardCharsets.UTF_8)));
+        put(place, prefix, note);
       }
     }
     return List.copyOf(all);
+  }
+
+  private static void put(Backend place, String prefix, String note) throws IOException {
+    place.put(key(prefix, note), Payload.of((note + "\n").getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static String key(String prefix, String note) {
+    return prefix + URLEncoder.encode(note, StandardCharsets.UTF_8);
   }
 
   private static List<String> read(Backend place, String folder, long group) throws IOException {

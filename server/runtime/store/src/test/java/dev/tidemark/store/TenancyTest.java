@@ -105,6 +105,30 @@ class TenancyTest {
   }
 
   @Test
+  void aListingLeavesTheMarksNameButOnlyTheMarkItselfCounts() throws IOException {
+    Path mark = Files.createDirectories(root.resolve("stores")).resolve("7.abc");
+    List<String> look = List.of(Tenancy.FIND_ONLY);
+    Files.createFile(mark);
+    assertThat(tenancy.exchangeNotes(CLUSTER, look)).containsExactly(Tenancy.MARKED);
+    assertThat(root.resolve("groups/7-mark")).hasContent("stores/7.abc");
+
+    Files.delete(mark);
+    assertThat(tenancy.exchangeNotes(CLUSTER, look)).isEmpty();
+    Files.createFile(mark.resolveSibling("7.0"));
+    assertThat(tenancy.exchangeNotes(CLUSTER, look)).containsExactly(Tenancy.MARKED);
+  }
+
+  @Test
+  void notesAreAddedUpToTheFirstThatIsRefused() throws IOException {
+    Files.createFile(Files.createDirectories(root.resolve("stores")).resolve("7.abc"));
+    Files.createDirectories(root.resolve("groups/7.b/in-the-way"));
+
+    assertThat(tenancy.exchangeNotes(CLUSTER, List.of("a", "b", "c", Tenancy.ADD_ONLY)))
+        .containsExactly("a", Tenancy.MARKED);
+    assertThat(root.resolve("groups/7.c")).doesNotExist();
+  }
+
+  @Test
   void soIsAClaim() throws IOException {
     pileUp("clusters");
     try (ObjectStore store = ObjectStore.open(root.toString())) {

@@ -8,10 +8,8 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.status.Problem;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,9 +30,6 @@ public final class Jobs {
 
   private static final int FILES_PER_DELETE = 1_000;
 
-  /** Bounds the list while the store takes no deletes. A sweep finds the files beyond it. */
-  private static final int MAX_UNDELETED = 100_000;
-
   /** One question surveys so many collections at most, so that asking it is a short step. */
   private static final int MAX_SURVEYED = 32;
 
@@ -49,7 +44,7 @@ public final class Jobs {
   /** The collections that are far behind, or whose jobs would free memory on a tight node. */
   private final Set<CollectionJobs> urgent = new LinkedHashSet<>();
 
-  private final Deque<String> undeleted = new ArrayDeque<>();
+  private final UndeletedFiles undeleted;
   private final HeldFiles held = new HeldFiles();
   private Job.@Nullable Sweep sweep;
   private Optional<Problem> failedSweep = Optional.empty();
@@ -59,6 +54,7 @@ public final class Jobs {
     this.adviser = adviser;
     this.planner = planner;
     this.workers = workers;
+    undeleted = new UndeletedFiles(planner.output());
     // What the last planner was about to delete is of any epoch, and only a listing can find it.
     sweep = planner.catalog().lastCollectionId() == 0 ? null : new Job.Sweep(Long.MAX_VALUE);
   }
@@ -145,16 +141,11 @@ public final class Jobs {
 
   public void tick() {
     workers.silent().forEach(this::remove);
-    Stream.of(
-            held.released(planner.now()),
-            planner.garbage().collect(planner.catalog(), planner.now()))
-        .flatMap(List::stream)
-        .limit(Math.max(0, MAX_UNDELETED - undeleted.size()))
-        .forEach(undeleted::add);
-    if (!undeleted.isEmpty() && workers.idlest(true) != null) {
+    undeleted.addAll(held.released(planner.now()));
+    undeleted.addAll(planner.garbage().collect(planner.catalog(), planner.now()));
+    if (undeleted.hasDeletable() && workers.idlest(true) != null) {
       List<String> files =
-          Stream.generate(undeleted::poll)
-              .limit(Math.min(FILES_PER_DELETE, undeleted.size()))
+          undeleted.takeDeletable(FILES_PER_DELETE).stream()
               .filter(file -> !held.spares(file))
               .toList();
       if (!files.isEmpty()) {
