@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ public final class OwedFences {
   /** Callers choose the names, so past this many no call of any collection is passed on. */
   static final int MAX_OWED = 4_096;
 
+  /** So many are repeated at once, which share a log entry. More could swamp a new leader. */
+  static final int BATCH = 128;
+
   private record Owed(String collection, Consumer<Outcome<Call.Fenced>> send) {}
 
   /** A fence's first attempt, with the calls that came between it and the next fence. */
@@ -43,8 +47,14 @@ public final class OwedFences {
   /** By collection, oldest first. A call waits for no fence that came after it, so none starves. */
   private final Map<String, Deque<Sent>> underWay = new HashMap<>();
 
-  /** Only the first is under way, so that a new leader is not met with them all. */
+  /** Those that wait to be repeated. */
   private final Deque<Owed> failed = new ArrayDeque<>();
+
+  /** How many are owed in all, and how many of those are being repeated now. */
+  private int owing;
+
+  private int repeating;
+  private boolean someArrived;
 
   private final Map<String, Integer> counts = new HashMap<>();
   private @Nullable TidemarkException lastFailure;
@@ -70,7 +80,7 @@ public final class OwedFences {
 
   /** Why a call of this collection may not be passed on now, if it may not. */
   synchronized @Nullable TidemarkException obstacleTo(String collection) {
-    return counts.containsKey(collection) || failed.size() >= MAX_OWED ? lastFailure : null;
+    return counts.containsKey(collection) || owing >= MAX_OWED ? lastFailure : null;
   }
 
   public void fence(String name, Consumer<Outcome<Call.Fenced>> send) {
@@ -81,7 +91,7 @@ public final class OwedFences {
             _ -> end(collection, sent).forEach(Runnable::run),
             why -> {
               if (mayPass(why) && owe(new Owed(collection, send), why)) {
-                clock.after(PAUSE_MS, this::repeatFirst);
+                clock.after(PAUSE_MS, () -> repeat(1));
               }
               end(collection, sent).forEach(Runnable::run);
             }));
@@ -120,26 +130,38 @@ public final class OwedFences {
             "this node has yet to fence an earlier call: " + why.getMessage());
     counts.merge(owed.collection(), 1, Integer::sum);
     failed.add(owed);
-    return failed.size() == 1;
+    return ++owing == 1;
   }
 
-  private void repeatFirst() {
-    first().send().accept(new Outcome<>(_ -> ended(null), why -> ended(mayPass(why) ? why : null)));
+  private void repeat(int most) {
+    for (Owed owed : take(most)) {
+      owed.send()
+          .accept(
+              new Outcome<>(_ -> ended(owed, null), why -> ended(owed, mayPass(why) ? why : null)));
+    }
   }
 
-  private synchronized Owed first() {
-    return failed.getFirst();
+  private synchronized List<Owed> take(int most) {
+    repeating = Math.min(most, failed.size());
+    someArrived = false;
+    return Stream.generate(failed::remove).limit(repeating).toList();
   }
 
-  /** One that fails again goes last, since the others' collections may have room. */
-  private synchronized void ended(@Nullable TidemarkException failure) {
-    Owed owed = failed.remove();
+  /**
+   * One that fails again goes last, since the others' collections may have room. While none
+   * arrives, one at a time finds out whether the coordinators are back.
+   */
+  private synchronized void ended(Owed owed, @Nullable TidemarkException failure) {
+    owing--;
     counts.computeIfPresent(owed.collection(), (_, count) -> count == 1 ? null : count - 1);
-    if (failure != null) {
+    if (failure == null) {
+      someArrived = true;
+    } else {
       owe(owed, failure);
     }
-    if (!failed.isEmpty()) {
-      clock.after(failure == null ? 0 : PAUSE_MS, this::repeatFirst);
+    if (--repeating == 0 && !failed.isEmpty()) {
+      int most = someArrived ? BATCH : 1;
+      clock.after(someArrived ? 0 : PAUSE_MS, () -> repeat(most));
     }
   }
 }

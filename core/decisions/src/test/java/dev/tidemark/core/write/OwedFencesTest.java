@@ -82,6 +82,21 @@ class OwedFencesTest implements Hindsight.Clock {
   }
 
   @Test
+  void afterAnOutageTheyGoInBatches() {
+    refusals.put("shop", ErrorCode.UNAVAILABLE);
+    for (int i = 0; i <= 2 * OwedFences.BATCH; i++) {
+      fence("shop");
+    }
+    refusals.clear();
+    runTimers(2);
+    assertThat(fenced).hasSize(1 + OwedFences.BATCH);
+    assertThat(owed.obstacleTo("shop")).isNotNull();
+    runTimers(1);
+    assertThat(owed.obstacleTo("shop")).isNull();
+    assertThat(timers).isEmpty();
+  }
+
+  @Test
   void theFenceOfAMissingCollectionHasArrived() {
     refusals.put("gone", ErrorCode.NOT_FOUND);
     fence("gone");
