@@ -38,6 +38,7 @@ import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Periodic;
+import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
@@ -59,11 +60,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorProcess.class);
   private static final int MAX_NETWORK_THREADS = 4;
 
-  /** After that, closing is quicker: the followers then elect one of themselves. */
-  private static final long HAND_OVER_MS = 500;
-
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Inbox inbox = new Inbox();
+  private final Reach reach = new Reach();
 
   private final PeerServer peers = new PeerServer(new Peers());
   private final Eviction eviction =
@@ -99,6 +98,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final @Nullable Tally tally;
   private final HealthReports health;
   private final ReplicatedLog log;
+  private final Understudy understudy;
 
   private final Closer parts = new Closer();
 
@@ -155,7 +155,9 @@ public final class CoordinatorProcess implements AutoCloseable {
             parts.own(
                 new PlannerLoop(
                     inbox, config.planner(), new Surroundings(config.joining()), this::fail));
-        parts.own(new Understudy(replica, config.planner(), () -> leadingTerm() > 0));
+        understudy =
+            parts.own(
+                new Understudy(replica, config.planner(), log::isReady, () -> leadingTerm() > 0));
         metrics.watch(log, inbox, planner, replica);
         CellHeartbeat heartbeat =
             parts.own(
@@ -172,7 +174,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private void listen(CoordinatorConfig config, CellHeartbeat heartbeat) throws IOException {
     roster.watch(this::announce);
-    Handlers ofCells = heartbeat.addTo(flags.addTo(peers.handlers()));
+    Handlers ofCells = heartbeat.addTo(flags.addTo(reach.addTo(peers.handlers())));
     Predecessors.addTo(ofCells, roster::coordinators, fence);
     String address =
         wire.listen(
@@ -259,7 +261,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     if (failed) {
       return false;
     }
-    return log.isReady()
+    return (log.isReady() && understudy.isPrepared())
         || (log.poller().awaitsWitness() && !peers.hasKeeperOfNotes() && !roster.isBlank());
   }
 
@@ -305,7 +307,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** Closes it, once another member has taken over any lead that it has. */
   public void stop() {
     stopping = true;
-    log.handOver(HAND_OVER_MS).join();
+    log.handOver(ReplicatedLog.HAND_OVER_MS).join();
     close();
   }
 
@@ -332,6 +334,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public void failed(IOException cause) {
       fail(cause);
+    }
+
+    @Override
+    public Reach.Count reach() {
+      return reach.count();
     }
   }
 
@@ -464,7 +471,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     /** Nothing is planned until the catalog has the break or the skip that it is owed. */
     @Override
     public long leadingTerm() {
-      long term = stopping ? 0 : log.leadingTerm();
+      long term = stopping || log.isHandingOver() ? 0 : log.leadingTerm();
       if (term == 0 || !breaking.isDone()) {
         return 0;
       }

@@ -59,7 +59,9 @@ final class Rehearsal implements Planner.Io {
   /** Returns how many writes it has saved. */
   int run(BooleanSupplier stop) {
     for (var node : catalog.nodes()) {
-      planner.receive(node.info().id(), new FromPeer.Hello(node.info(), 1, Session.NONE, false));
+      planner.receive(
+          node.info().id(),
+          overWire(FromPeer.class, new FromPeer.Hello(node.info(), 1, Session.NONE, false)));
     }
     for (int turn = 1; turn <= TURNS && !stop.getAsBoolean(); turn++) {
       if (turn == TURNS / 2) {
@@ -76,11 +78,13 @@ final class Rehearsal implements Planner.Io {
   private void write(CollectionState state) {
     CollectionSpec spec = state.spec();
     var write = new Call.Write("rehearsal", 0, catalog.token());
+    var append = Call.Append.of(spec, write, List.of(new ShardLines(0, new byte[1], 1, 0, 0, 0)));
     planner.call(
-        Call.Append.of(spec, write, List.of(new ShardLines(0, new byte[1], 1, 0, 0, 0))),
+        (Call.Append) overWire(Call.class, append),
         new Responder<>() {
           @Override
           public void reply(Call.Saved value) {
+            var _ = overWire(Call.Saved.class, value);
             saved++;
           }
 
@@ -132,7 +136,13 @@ final class Rehearsal implements Planner.Io {
             null,
             false,
             false);
-    replies.add(() -> planner.receive(node, report));
+    replies.add(() -> planner.receive(node, overWire(FromPeer.class, report)));
+  }
+
+  /** A codec is built when it is first used, which a follower has had no cause to do. */
+  private static <T> T overWire(Class<T> type, T value) {
+    Codec<T> codec = Codec.of(type);
+    return codec.fromBytes(codec.toBytes(value));
   }
 
   private long nextReport(String node) {

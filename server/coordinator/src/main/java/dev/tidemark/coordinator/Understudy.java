@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.wire.Periodic;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -10,12 +11,14 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has a follower run a {@link Rehearsal} whenever the catalog's history has doubled. */
+/**
+ * Has a follower run a {@link Rehearsal} once it has caught up with a catalog that has a
+ * collection, and again whenever the catalog's history has doubled.
+ */
 final class Understudy implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
 
-  /** A catalog that has taken fewer batches is small enough to be taken over cold. */
-  private static final long FIRST_POSITION = 2_000;
+  private static final long FEWEST_BATCHES_BETWEEN = 2_000;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -23,21 +26,43 @@ final class Understudy implements AutoCloseable {
   private final CatalogReplica replica;
   private final PlannerSettings settings;
   private final BooleanSupplier leads;
-  private long duePosition = FIRST_POSITION;
+  private final BooleanSupplier caughtUp;
+  private long duePosition;
+  private volatile boolean prepared;
 
-  Understudy(CatalogReplica replica, PlannerSettings settings, BooleanSupplier leads) {
+  Understudy(
+      CatalogReplica replica,
+      PlannerSettings settings,
+      BooleanSupplier caughtUp,
+      BooleanSupplier leads) {
+    this.caughtUp = caughtUp;
     this.replica = replica;
     this.settings = settings;
     this.leads = leads;
-    var _ = Periodic.schedule(thread, this::rehearseIfDue, 5, 5, TimeUnit.SECONDS);
+    var _ = Periodic.schedule(thread, this::tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Whether it has run any rehearsal that was due when it caught up. In a rolling restart, the lead
+   * comes to a member just after it has said that it is ready.
+   */
+  boolean isPrepared() {
+    return prepared;
+  }
+
+  private void tick() {
+    if (caughtUp.getAsBoolean()) {
+      rehearseIfDue();
+      prepared = true;
+    }
   }
 
   private void rehearseIfDue() {
     long position = replica.position();
-    if (position < duePosition || leads.getAsBoolean()) {
+    if (position < duePosition || !replica.hasHadCollections() || leads.getAsBoolean()) {
       return;
     }
-    duePosition = 2 * position;
+    duePosition = 2 * position + FEWEST_BATCHES_BETWEEN;
     long start = System.nanoTime();
     try {
       int saved = new Rehearsal(new Catalog(replica.image()), settings).run(leads);

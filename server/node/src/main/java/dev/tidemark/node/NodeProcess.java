@@ -29,6 +29,7 @@ import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PutBack;
+import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.StampQuestion;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
@@ -90,6 +91,7 @@ public final class NodeProcess implements AutoCloseable {
     entry = new QueryRouter(config.id(), incarnation, new EntryIo(), wire.nowMs());
     shell = parts.own(new KeeperShell(config, wire, loader, events, engines, entry, incarnation));
     shell.link.keepNotes(store.tenancy()::exchangeNotes);
+    Reach.show(Reach.Kind.NODE, wire, shell.link);
     storeCheck.start(wire, shell.link, shell.keeper);
     Directory directory = shell.keeper.directory();
     var merges = new EngineMerges(wire, directory, engines);

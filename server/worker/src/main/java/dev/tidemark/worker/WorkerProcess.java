@@ -12,6 +12,7 @@ import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.Periodic;
+import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.RecentObjects;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
@@ -74,6 +75,7 @@ public final class WorkerProcess implements AutoCloseable {
                   }
                 }));
     link.keepNotes(store.tenancy()::exchangeNotes);
+    Reach.show(Reach.Kind.WORKER, wire, link);
     parts.<AutoCloseable>own(control::shutdownNow);
 
     WarmUp.run();

@@ -27,7 +27,8 @@ public record MemberStatus(
     Set<String> givenUp,
     long forcedAtMs,
     List<Member> roster,
-    boolean lostLeader) {
+    boolean lostLeader,
+    Fitness fitness) {
 
   /** Whether it has passed the gate, so that its log holds all that it ever confirmed. */
   public boolean caughtUp() {

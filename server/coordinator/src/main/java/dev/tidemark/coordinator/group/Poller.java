@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,6 +125,14 @@ public final class Poller {
   public boolean isUp(String id) {
     MemberStatus status = latest.answers().get(id);
     return status != null && status.caughtUp() && !status.behind();
+  }
+
+  /** What each other member that {@link #isUp} last said of itself, unless it is absent. */
+  public Map<String, Fitness> fitnessOfOthers(Attendance attendance) {
+    return latest.answers().values().stream()
+        .filter(status -> !status.member().id().equals(roster.self().id()))
+        .filter(status -> isUp(status.member().id()) && attendance.isPresent(status.member().id()))
+        .collect(Collectors.toMap(status -> status.member().id(), MemberStatus::fitness));
   }
 
   /** Where this member is in its start, in words for an operator. */

@@ -46,21 +46,19 @@ final class HandOver {
     this.network = network;
   }
 
-  /**
-   * Takes no more entries, and has {@code heir} stand once it has them all. Null only steps down.
-   */
-  static CompletableFuture<Boolean> transfer(
-      RaftServer.Division from, @Nullable RaftPeerId heir, long timeoutMs) {
+  /** Takes no more entries, and has {@code heir} stand once it has them all. */
+  private CompletableFuture<Boolean> transfer(RaftPeerId heir, long timeoutMs) {
     var request =
         new TransferLeadershipRequest(
             ClientId.randomId(),
-            from.getId(),
+            division.getId(),
             ReplicatedLog.GROUP,
             CallId.getAndIncrement(),
             heir,
             timeoutMs);
     try {
-      return from.getRaftServer()
+      return division
+          .getRaftServer()
           .transferLeadershipAsync(request)
           .handle((reply, _) -> reply != null && reply.isSuccess());
     } catch (IOException _) {
@@ -70,7 +68,7 @@ final class HandOver {
 
   /** Completes once that member leads, or has failed to. */
   CompletableFuture<Void> passLeadTo(RaftPeerId heir, long timeoutMs) {
-    return transfer(division, heir, timeoutMs)
+    return transfer(heir, timeoutMs)
         .thenAccept(
             taken ->
                 LOG.info(

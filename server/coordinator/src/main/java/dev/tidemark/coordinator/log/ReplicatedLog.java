@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Attendance;
+import dev.tidemark.coordinator.group.Fitness;
+import dev.tidemark.coordinator.group.GivingWay;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
@@ -20,16 +22,22 @@ import dev.tidemark.coordinator.log.files.RatisFolder;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.DurableFiles;
 import dev.tidemark.wire.Faults;
+import dev.tidemark.wire.Periodic;
+import dev.tidemark.wire.Reach;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -59,7 +67,15 @@ public final class ReplicatedLog implements Closeable {
 
     /** The member cannot go on, as when its disk is full, and must be closed. */
     void failed(IOException cause);
+
+    /** The nodes and workers that this member would serve if it led. */
+    default Reach.Count reach() {
+      return Reach.Count.NONE;
+    }
   }
+
+  /** How long a leader waits for another to take over. An election's timeout would cost no more. */
+  public static final long HAND_OVER_MS = RatisSettings.ELECTION_MIN_MS;
 
   static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("74696465-6d61-726b-0000-000000000001"));
@@ -77,6 +93,8 @@ public final class ReplicatedLog implements Closeable {
   private final Receiver receiver;
   private final ReadRounds reads;
   private final BlockingCalls blocking = new BlockingCalls();
+  private final SyncTimer syncs = new SyncTimer();
+  private final Future<?> timing;
   private final Poller poller;
   private final Watcher watcher;
   private final Auditor auditor;
@@ -120,7 +138,7 @@ public final class ReplicatedLog implements Closeable {
     arrears = new Arrears(machine::appliedIndex, () -> NANOSECONDS.toMillis(System.nanoTime()));
     auditor = new Auditor(news, machine.digests(), roster, apart);
     transport =
-        new Transport(roster, gate, apart, loop, attendance, this::diskHangs, this::isBacked);
+        new Transport(roster, gate, apart, loop, attendance, syncs::isStuck, this::isBacked);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(roster.self().id()))
@@ -146,6 +164,9 @@ public final class ReplicatedLog implements Closeable {
     reads = new ReadRounds(roster, network, loop, this::leadingTerm);
     poller = new Poller(roster, gate, apart, witness, this::status, receiver::raiseTermTo);
     watcher = new Watcher(this, machine, directory, division, roster, gate, poller);
+    RaftLog log = division.getRaftLog();
+    Runnable look = () -> syncs.look(log.getFlushIndex(), log.getNextIndex() - 1);
+    timing = Periodic.schedule(loop, look, 0, SyncTimer.LOOK_MS, TimeUnit.MILLISECONDS);
     loops.add(repeat("group-watcher", watcher::round));
     if (!roster.isAlone()) {
       loops.add(repeat("group-auditor", auditor::round));
@@ -299,7 +320,19 @@ public final class ReplicatedLog implements Closeable {
         roster.givenUp(),
         roster.forcedAtMs(),
         members,
-        handOver.hasLostLeader());
+        handOver.hasLostLeader(),
+        fitness());
+  }
+
+  Fitness fitness() {
+    return syncs.fitness(listener.reach());
+  }
+
+  /** The members that could take over from this one, if it leads. */
+  Map<String, Fitness> followers() {
+    return !closed && division.getInfo().isLeader()
+        ? poller.fitnessOfOthers(machine.attendance())
+        : Map.of();
   }
 
   /**
@@ -332,12 +365,21 @@ public final class ReplicatedLog implements Closeable {
 
   /** Before a planned stop: if this member leads, it has another take over. It never fails. */
   public CompletableFuture<Void> handOver(long timeoutMs) {
-    Optional<RaftPeerId> heir =
-        !closed && division.getInfo().isLeader()
-            ? transport.chooseHeir(poller::isUp)
-            : Optional.empty();
-    return heir.map(it -> handOver.passLeadTo(it, timeoutMs))
-        .orElseGet(() -> CompletableFuture.completedFuture(null));
+    return handOver(GivingWay.fittest(followers()), timeoutMs);
+  }
+
+  CompletableFuture<Void> handOver(Set<String> heirs, long timeoutMs) {
+    return transport
+        .chooseHeir(heirs::contains)
+        .map(heir -> handOver.passLeadTo(heir, timeoutMs))
+        .orElseGet(() -> CompletableFuture.completedFuture(null))
+        .thenRun(transport::forgetHeir)
+        .thenRun(listener::leadershipChanged);
+  }
+
+  /** Whether it takes no entries, because another member is about to lead. */
+  public boolean isHandingOver() {
+    return transport.isHandingOver();
   }
 
   public Poller poller() {
@@ -376,11 +418,6 @@ public final class ReplicatedLog implements Closeable {
       last = snapshot.getTermIndex();
     }
     return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex());
-  }
-
-  /** Asked only once the gate has let the member stand, which the watcher does. */
-  private boolean diskHangs() {
-    return watcher.diskHangs();
   }
 
   private interface Round {
@@ -463,6 +500,7 @@ public final class ReplicatedLog implements Closeable {
   @Override
   public void close() throws IOException {
     closed = true;
+    timing.cancel(false);
     loops.forEach(Thread::interrupt);
     blocking.close();
     server.close();

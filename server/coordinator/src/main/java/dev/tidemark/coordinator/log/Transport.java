@@ -198,6 +198,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return heir;
   }
 
+  void forgetHeir() {
+    heir = Optional.empty();
+  }
+
   boolean isHandingOver() {
     return heir.isPresent();
   }

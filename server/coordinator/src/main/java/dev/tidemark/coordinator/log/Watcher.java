@@ -2,26 +2,29 @@ package dev.tidemark.coordinator.log;
 
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.group.Attendance;
+import dev.tidemark.coordinator.group.Fitness;
+import dev.tidemark.coordinator.group.GivingWay;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.coordinator.group.RejoinGuard;
 import dev.tidemark.coordinator.group.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A member's slow loop: it passes the gate, keeps the attendance, and looks after the disk. */
+/**
+ * A member's slow loop: it passes the gate, keeps the attendance, and gives way if it leads badly.
+ */
 final class Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
   private static final long GATE_POLL_MS = 50;
   private static final long POLL_MS = 500;
-
-  /** A leader whose disk takes no write in this many rounds of polling gives way. */
-  private static final int STALLED_ROUNDS = 6;
 
   private final ReplicatedLog member;
   private final ReplicaMachine machine;
@@ -31,12 +34,8 @@ final class Watcher {
   private final RejoinGuard gate;
   private final Poller poller;
 
-  private long flushed;
-  private int stalledRounds;
+  private final GivingWay givingWay = new GivingWay(nowMs());
   private CompletableFuture<Boolean> attendanceChange = CompletableFuture.completedFuture(true);
-
-  /** From giving up the lead until the log is written again, lest it win the lead straight back. */
-  private volatile boolean diskHangs;
 
   private volatile boolean hasSetAside;
 
@@ -58,10 +57,6 @@ final class Watcher {
     this.poller = poller;
   }
 
-  boolean diskHangs() {
-    return diskHangs;
-  }
-
   Optional<String> warning() {
     return hasSetAside
         ? Optional.of(
@@ -78,7 +73,6 @@ final class Watcher {
     if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
       throw new IOException("the log closed itself after an error");
     }
-    giveWayIfDiskHangs();
     if (needsPolls()) {
       poller.round(member.pace());
     }
@@ -87,6 +81,7 @@ final class Watcher {
       roster.markWhole();
     }
     keepAttendance();
+    giveWayToABetterLeader();
     if (machine.isRenewing()) {
       machine.renewSnapshot();
     }
@@ -119,22 +114,17 @@ final class Watcher {
     }
   }
 
-  /** Nothing commits until the leader has written it, yet its heartbeats keep it in office. */
-  private void giveWayIfDiskHangs() throws IOException {
-    RaftLog log = division.getRaftLog();
-    long index = log.getFlushIndex();
-    boolean stuck = index == flushed && index < log.getNextIndex() - 1;
-    boolean stalled = stuck && division.getInfo().isLeader();
-    if (!stuck) {
-      diskHangs = false;
+  private void giveWayToABetterLeader() {
+    Fitness own = member.fitness();
+    Map<String, Fitness> followers = member.followers();
+    Set<String> better = givingWay.review(nowMs(), own, followers, roster.members().size());
+    if (!better.isEmpty()) {
+      LOG.warn("This member gives up the lead, since it {}. The others: {}", own, followers);
+      var _ = member.handOver(better, ReplicatedLog.HAND_OVER_MS);
     }
-    flushed = index;
-    stalledRounds = stalled ? stalledRounds + 1 : 0;
-    if (stalledRounds >= STALLED_ROUNDS && roster.members().size() > 1) {
-      LOG.warn("The disk has stopped taking writes, so this member gives up the lead");
-      stalledRounds = 0;
-      diskHangs = true;
-      var _ = HandOver.transfer(division, null, POLL_MS);
-    }
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.wire.Reach;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,8 @@ class RejoinGuardTest {
         Set.of(),
         0,
         List.of(),
-        false);
+        false,
+        new Fitness(0, 0, Reach.Count.NONE));
   }
 
   @Test

@@ -147,6 +147,10 @@ public final class CoordinatorLink implements AutoCloseable {
         : null;
   }
 
+  List<Connection> openConnections() {
+    return dialers.values().stream().filter(Dialer::isOpen).map(Dialer::connection).toList();
+  }
+
   private @Nullable Connection leaderConnection() {
     Lead known = lead;
     return known == null ? null : known.connection();
