@@ -104,6 +104,6 @@ final class NodeCommand extends ServerCommand {
                 wireOptions(),
                 eventLog,
                 engines.settings()));
-    return new Running(node::close);
+    return new Running(node::stop);
   }
 }

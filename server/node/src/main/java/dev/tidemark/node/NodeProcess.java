@@ -54,6 +54,7 @@ public final class NodeProcess implements AutoCloseable {
   private final KeeperShell shell;
   private final Wire wire;
   private final ShardServer shards;
+  private final HttpServer http;
   private final String url;
 
   /** Starts a node, which joins the cluster as soon as a coordinator leads. */
@@ -130,7 +131,7 @@ public final class NodeProcess implements AutoCloseable {
     String address = Objects.requireNonNullElse(config.advertise(), bound);
     wire.advertise(address);
     var service = new CellRouter(local, wire, shell.link, directory);
-    HttpServer http = parts.own(HttpServer.start(config.http(), wire, service));
+    http = parts.own(HttpServer.start(config.http(), wire, service));
     String scheme = wire.tls().isPresent() ? "https://" : "http://";
     url =
         Objects.requireNonNullElse(
@@ -169,6 +170,17 @@ public final class NodeProcess implements AutoCloseable {
     public int backlog(String collection) {
       return threads.backlog(collection);
     }
+  }
+
+  /** Closes it, once its searches and its clients have gone to other nodes. */
+  public void stop() {
+    shell.post(shell.keeper::beginStopping);
+    try {
+      http.drain();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    close();
   }
 
   @Override

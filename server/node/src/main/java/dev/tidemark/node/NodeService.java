@@ -4,6 +4,7 @@ import dev.tidemark.api.Checks;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.NodeInfo;
@@ -132,6 +133,10 @@ record NodeService(
 
   @Override
   public Optional<String> whyNotReady() {
+    FromPeer.Phase phase = shell.keeper.phase();
+    if (phase == FromPeer.Phase.STOPPING) {
+      return Optional.of("it is stopping");
+    }
     Optional<String> unhealthy = health.whyNotReady();
     if (unhealthy.isPresent()) {
       return unhealthy;
@@ -140,7 +145,9 @@ record NodeService(
       return Optional.of("it is cut off from the leading coordinator");
     }
     if (shell.keeper.caughtUp() && shell.tokens.isReady()) {
-      return Optional.empty();
+      return phase == FromPeer.Phase.SERVING
+          ? Optional.empty()
+          : Optional.of("waiting for missing copies to load, so that another node may stop");
     }
     return Optional.of(
         shell.link.isConnected()

@@ -151,8 +151,10 @@ final class JobLanes implements AutoCloseable {
     }
   }
 
+  /** The planner gives out again what a worker leaves, but would hold a failure against the job. */
   @Override
   public void close() {
+    enter(Long.MAX_VALUE);
     quickLane.shutdownNow();
     longLane.shutdownNow();
   }

@@ -2,11 +2,15 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.State;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is ready, and an entry, only once it has loaded its copies. */
 class ReadinessTest extends Script {
@@ -68,6 +72,7 @@ class ReadinessTest extends Script {
     run(5 * SECOND);
 
     assertThat(status(SHOP).state()).isEqualTo(State.BLOCKED);
+    assertThat(sim.nodes).allMatch(node -> node.keeper().phase() == FromPeer.Phase.SERVING);
     assertThat(sim.nodes).allMatch(node -> node.keeper().caughtUp());
   }
 
@@ -83,6 +88,44 @@ class ReadinessTest extends Script {
 
     other.hangsOn = _ -> false;
     until(30 * SECOND, "the failing node to be unready", () -> !wiped.keeper().caughtUp());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onceAllAreReadyACopyThatWasMadeAgainIsWhole(boolean failover) {
+    SimNode spare = sim.addNode(GB);
+    spare.linkBytesPerSecond = MB / 40;
+    wiped.linkBytesPerSecond = MB / 40;
+    wiped.crash();
+    until(
+        120 * SECOND,
+        "a replacement",
+        () -> status(SHOP).placement().stream().anyMatch(copy -> copy.node().equals(spare.name)));
+    if (failover) {
+      sim.log.elect(100);
+    }
+    run(40 * SECOND);
+    restartEmpty(wiped);
+    until(600 * SECOND, "it to be ready", () -> wiped.keeper().phase() == FromPeer.Phase.SERVING);
+    assertThat(
+            status(SHOP).placement().stream()
+                .filter(copy -> copy.state() == CollectionStatus.CopyState.IN_SYNC)
+                .mapToInt(copy -> copy.shards().size())
+                .sum())
+        .isGreaterThanOrEqualTo(2 * 4);
+  }
+
+  @Test
+  void aNodeThatIsStoppingIsNoEntryAndLeadsNothingUnlessAllAre() {
+    for (SimNode node : sim.nodes) {
+      node.keeper().beginStopping();
+      run(SECOND);
+      assertThat(status(SHOP).placement())
+          .filteredOn(copy -> !copy.leads().isEmpty())
+          .extracting(CollectionStatus.CopyStatus::node)
+          .containsExactly(other.name);
+      assertThat(entriesKnownTo(other)).contains(other.name).hasSize(node.equals(wiped) ? 1 : 2);
+    }
   }
 
   @Test

@@ -122,6 +122,8 @@ public final class ViewKeeper<S> {
   private long nowMs;
   private boolean warming;
   private volatile boolean caughtUp;
+  private boolean stayUnready = true;
+  private volatile FromPeer.Phase phase = FromPeer.Phase.STARTING;
 
   private volatile Memory memory = Memory.NONE;
   private volatile long parkedBytes;
@@ -205,6 +207,7 @@ public final class ViewKeeper<S> {
       }
     }
     command.restore().forEach(io::restore);
+    stayUnready = command.stayUnready();
     if (toCatchUp == null) {
       toCatchUp = new ArrayList<>(collections.values());
     }
@@ -344,6 +347,11 @@ public final class ViewKeeper<S> {
     warming = still;
   }
 
+  /** Has the planner send searches elsewhere. Those that still come are answered. */
+  public void beginStopping() {
+    phase = FromPeer.Phase.STOPPING;
+  }
+
   /** The engine's slice that an open can build on. It may be closed, and its objects freed. */
   public @Nullable S predecessor(PinnedSnapshot<S> opening) {
     return opening.base == null ? null : opening.base.opened();
@@ -387,6 +395,9 @@ public final class ViewKeeper<S> {
     if (toCatchUp != null) {
       toCatchUp.removeIf(LocalCollection::hasCurrent);
       caughtUp = toCatchUp.stream().allMatch(LocalCollection::isBlocked);
+    }
+    if (phase == FromPeer.Phase.STARTING && caughtUp && !stayUnready) {
+      phase = FromPeer.Phase.SERVING;
     }
     String leader = conversation.leader();
     if (leader == null) {
@@ -443,7 +454,8 @@ public final class ViewKeeper<S> {
         directory.revision(),
         heat.takeIfDue(collections.values(), nowMs),
         warming,
-        !caughtUp);
+        !caughtUp,
+        phase);
   }
 
   /**
@@ -551,5 +563,9 @@ public final class ViewKeeper<S> {
    */
   public boolean caughtUp() {
     return caughtUp;
+  }
+
+  public FromPeer.Phase phase() {
+    return phase;
   }
 }

@@ -46,10 +46,46 @@ public sealed interface FromPeer {
       long directoryRevision,
       @Nullable Map<String, Long> heat,
       boolean warming,
-      boolean catchingUp)
+      boolean catchingUp,
+      Phase phase)
       implements FromPeer {
     /** A node is hot when searches use this share of its cores. */
     public static final double HOT_SHARE = 0.4;
+
+    /** One of a node that is in service. */
+    public Report(
+        Session session,
+        long sequence,
+        long applied,
+        Memory memory,
+        List<ReplicaReport> holdings,
+        List<String> emptied,
+        long directoryRevision,
+        @Nullable Map<String, Long> heat,
+        boolean warming,
+        boolean catchingUp) {
+      this(
+          session,
+          sequence,
+          applied,
+          memory,
+          holdings,
+          emptied,
+          directoryRevision,
+          heat,
+          warming,
+          catchingUp,
+          Phase.SERVING);
+    }
+  }
+
+  /** Where a node's process is in its life. */
+  enum Phase {
+    SERVING,
+    /** It has not been ready yet. */
+    STARTING,
+    /** It has been told to stop, and serves only until its work has gone elsewhere. */
+    STOPPING
   }
 
   /**

@@ -38,6 +38,7 @@ public sealed interface ToPeer {
    * @param released collections of which the node should now hold nothing
    * @param restore objects that the store has lost, for the node to put back
    * @param directory news of the cluster, if there is any
+   * @param stayUnready whether a node that is starting must not say yet that it is ready
    */
   record Command(
       Session session,
@@ -46,8 +47,21 @@ public sealed interface ToPeer {
       List<String> released,
       List<StoredObject> restore,
       @Nullable DirectoryUpdate directory,
-      List<TailNews> tails)
+      List<TailNews> tails,
+      boolean stayUnready)
       implements ToPeer {
+    /** One that lets its node be ready. */
+    public Command(
+        Session session,
+        long sequence,
+        List<Assignment> assignments,
+        List<String> released,
+        List<StoredObject> restore,
+        @Nullable DirectoryUpdate directory,
+        List<TailNews> tails) {
+      this(session, sequence, assignments, released, restore, directory, tails, false);
+    }
+
     /** One with no news of tails. */
     public Command(
         Session session,

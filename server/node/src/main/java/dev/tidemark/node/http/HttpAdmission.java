@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from its headers alone whether a request is taken, so a refusal reads no body. */
 final class HttpAdmission {
+  final Drain drain = new Drain();
+
   /** A request that may now send its body. */
   record Admitted(Endpoint endpoint, List<String> variables, Grant grant, Body body) {}
 

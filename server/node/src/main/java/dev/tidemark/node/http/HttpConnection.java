@@ -215,6 +215,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     var started = new Exchange(head, clockMs.getAsLong());
+    started.keepAlive &= admission.drain.keepsOpenAfter(head);
     exchange = started;
     idleSinceNanos = null;
     deadline = started.startNanos + CLIENT_NANOS;

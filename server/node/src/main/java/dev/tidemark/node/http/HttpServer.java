@@ -148,6 +148,11 @@ public final class HttpServer implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  /** Goes on serving until requests have stopped coming: see {@link Drain}. */
+  public void drain() throws InterruptedException {
+    admission.drain.awaitQuiet();
+  }
+
   /** Stops listening, lets the requests under way finish, and refuses those that take too long. */
   @Override
   public void close() {

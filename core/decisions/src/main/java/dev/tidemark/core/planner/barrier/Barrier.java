@@ -139,7 +139,7 @@ public final class Barrier {
   private Offered latest() {
     long current = collection.state().current().number();
     if (latest == null || !latestIsOfThisPass || latest.route().version() != current) {
-      List<Copy> copies = collection.routable();
+      List<Copy> copies = collection.withoutStopping(collection.routable());
       boolean whole = collection.state().isWhole(collection.state().current());
       if (latest == null || !latest.route().copies().equals(copies)) {
         latest = new Offered(new Route(ids.next(), current, copies, whole), new HashSet<>(copies));

@@ -129,7 +129,7 @@ public final class Promotion {
     }
     BiPredicate<ReplicaState, Copy> isReady =
         (replica, copy) -> replica.canServe(next.version(), copy);
-    List<Copy> copies = collection.active(isReady);
+    List<Copy> copies = collection.withoutStopping(collection.active(isReady));
     if (!collection.isCoveredBy(copies)) {
       awaitFollowers();
       return;

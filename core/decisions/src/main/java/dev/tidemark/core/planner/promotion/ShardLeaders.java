@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one leader for each shard in the catalog: the copy whose report promotion waits for. A
- * leader stays one until another copy is ready before it, or it falls out of sync.
+ * leader stays one until another copy is ready before it, it falls out of sync, or its node begins
+ * to stop.
  */
 record ShardLeaders(ReplicaSet collection) {
 
@@ -30,7 +31,7 @@ record ShardLeaders(ReplicaSet collection) {
     if (early) {
       collection.wakeAtNextTick();
     } else {
-      List<Copy> leaders = handedTo(collection.inSync());
+      List<Copy> leaders = handedTo(collection.withoutStopping(collection.inSync()));
       if (leaders != null) {
         Placement old = collection.placement();
         collection.record(
@@ -44,6 +45,9 @@ record ShardLeaders(ReplicaSet collection) {
   private boolean areInSync() {
     ShardSet led = ShardSet.EMPTY;
     for (Copy leader : collection.placement().leaders()) {
+      if (collection.of(leader).node().isStopping()) {
+        return false;
+      }
       ShardSet inSync = collection.of(leader).shardsWhere(ReplicaState::isInSync);
       led = led.union(inSync.intersection(leader.shards()));
     }

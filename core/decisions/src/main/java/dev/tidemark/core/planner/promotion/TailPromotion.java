@@ -73,8 +73,9 @@ public final class TailPromotion {
       return false;
     }
     List<Copy> copies =
-        collection.active(
-            (replica, copy) -> replica.feed().canRead(next) && replica.isInSync(copy));
+        collection.withoutStopping(
+            collection.active(
+                (replica, copy) -> replica.feed().canRead(next) && replica.isInSync(copy)));
     if (!collection.isCoveredBy(copies)) {
       return false;
     }

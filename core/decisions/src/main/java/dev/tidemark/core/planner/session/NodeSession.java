@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.session;
 
 import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.TailNews;
@@ -29,6 +30,11 @@ final class NodeSession {
 
   /** The lines among {@link #tails}. */
   long tailBytes;
+
+  /** Whether a node that is starting may be ready, and until then the copies that it waits for. */
+  boolean mayBeReady;
+
+  @Nullable List<ReplicaState> awaited;
 
   long nextCommand;
   long nextReport;

@@ -41,6 +41,7 @@ public final class Sessions {
   private final Runtimes runtimes;
   private final RoutingTableDiff routing;
   private final RuleNews rules;
+  private final Readiness readiness;
   private final PrefetchNews prefetches;
   private final BiConsumer<String, ToPeer> sendNow;
   private final ByNode<Caller> callers = new ByNode<>();
@@ -66,6 +67,7 @@ public final class Sessions {
     this.routing = new RoutingTableDiff(planner, workers);
     this.rules = new RuleNews(planner, workers);
     this.prefetches = new PrefetchNews(sendNow);
+    this.readiness = new Readiness(planner, runtimes);
     this.sendNow = sendNow;
   }
 
@@ -214,6 +216,9 @@ public final class Sessions {
       if (node.isLive() && session != null) {
         if (planner.listenedMs() - session.obeyedAt > Timing.SILENCE_MS) {
           close(node);
+        } else if (node.isStarting() && !session.mayBeReady && readiness.mayBeReady(session)) {
+          session.mayBeReady = true;
+          touch(session);
         } else if (now - session.sentAt >= Timing.HEARTBEAT_MS - Timing.TICK_MS
             || routing.hasOtherWorkers(session)) {
           touch(session);
@@ -388,7 +393,8 @@ public final class Sessions {
                 drain(session.released),
                 drain(session.restore),
                 routing.updateFor(session),
-                drain(session.tails)));
+                drain(session.tails),
+                session.node.isStarting() && !session.mayBeReady));
         session.tailBytes = 0;
         session.sentAt = planner.now();
       }

@@ -28,6 +28,7 @@ public final class NodeState {
   private double load;
   private boolean warming;
   private boolean catchingUp;
+  private FromPeer.Phase phase = FromPeer.Phase.SERVING;
 
   /** How the node stands with this planner. */
   public enum Presence {
@@ -60,6 +61,12 @@ public final class NodeState {
     memory = report.memory();
     warming = report.warming();
     catchingUp = report.catchingUp();
+    if (phase != report.phase()) {
+      phase = report.phase();
+      if (isStopping()) {
+        wakeCollections();
+      }
+    }
     failedFreeBytes = memory.failedFreeBytes();
     if (report.heat() != null) {
       heat = report.heat();
@@ -131,9 +138,24 @@ public final class NodeState {
     return presence == Presence.EXPIRED;
   }
 
-  /** Whether it is known to be down or catching up, so that searches should enter elsewhere. */
+  /**
+   * Whether it is known to be down, catching up or stopping, so that searches should enter
+   * elsewhere.
+   */
   public boolean isUnready() {
-    return isLive() ? catchingUp : presence != Presence.UNHEARD;
+    return isLive() ? catchingUp || isStopping() : presence != Presence.UNHEARD;
+  }
+
+  public boolean isCatchingUp() {
+    return isLive() && catchingUp;
+  }
+
+  public boolean isStarting() {
+    return isLive() && phase == FromPeer.Phase.STARTING;
+  }
+
+  public boolean isStopping() {
+    return isLive() && phase == FromPeer.Phase.STOPPING;
   }
 
   /** Whether new copies may be put on it. */

@@ -363,6 +363,23 @@ public final class ReplicaSet {
     return copies;
   }
 
+  /**
+   * Leaves out the copies on nodes that are stopping, wherever others have their shards in sync.
+   */
+  public List<Copy> withoutStopping(List<Copy> copies) {
+    for (ReplicaState some : all) {
+      if (some.node().isStopping()) {
+        ShardSet elsewhere =
+            Copy.shardsOf(
+                active((replica, copy) -> !replica.node().isStopping() && replica.isInSync(copy)));
+        return copies.stream()
+            .filter(copy -> !of(copy).node().isStopping() || !elsewhere.containsAll(copy.shards()))
+            .toList();
+      }
+    }
+    return copies;
+  }
+
   /** The shards that none of {@code copies} has. */
   public ShardSet missingFrom(List<Copy> copies) {
     return allShards.minus(Copy.shardsOf(copies));
