@@ -52,20 +52,27 @@ final class Understudy implements AutoCloseable {
 
   private void tick() {
     if (caughtUp.getAsBoolean()) {
-      rehearseIfDue();
-      prepared = true;
+      if (isDue()) {
+        rehearse();
+      } else {
+        prepared = true;
+      }
     }
   }
 
-  private void rehearseIfDue() {
-    long position = replica.position();
-    if (position < duePosition || !replica.hasHadCollections() || leads.getAsBoolean()) {
-      return;
-    }
-    duePosition = 2 * position + FEWEST_BATCHES_BETWEEN;
+  private boolean isDue() {
+    return replica.position() >= duePosition
+        && replica.hasHadCollections()
+        && !leads.getAsBoolean();
+  }
+
+  private void rehearse() {
+    duePosition = 2 * replica.position();
     long start = System.nanoTime();
     try {
       int saved = new Rehearsal(new Catalog(replica.image()), settings).run(leads);
+      // One that came before any collection could take a write has missed that path.
+      duePosition += saved > 0 ? FEWEST_BATCHES_BETWEEN : 0;
       LOG.info(
           "Rehearsed a take-over with {} writes in {} ms",
           saved,
