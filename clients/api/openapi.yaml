@@ -890,6 +890,27 @@ paths:
         '200': {$ref: '#/components/responses/NodeList'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/nodes/{nodes}/stoppable:
+    get:
+      operationId: stoppable
+      tags: [Cluster]
+      summary: List those of some nodes that are safe to stop together
+      description: >-
+        Each is taken in turn, if it is safe to stop along with those taken so far. An unknown id is
+        left out. Nothing is reserved, so only one caller at a time should act on the answer.
+      security: [{token: [monitor]}, {token: [admin]}]
+      parameters:
+        - name: nodes
+          in: path
+          required: true
+          description: Their ids, separated by commas.
+          schema: {type: string}
+          example: n1,n4
+        - $ref: '#/components/parameters/allow_partial'
+      responses:
+        '200': {$ref: '#/components/responses/NodeList'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/nodes/{node}:
     parameters:
       - $ref: '#/components/parameters/node'
@@ -2105,6 +2126,9 @@ components:
             required: [id]
             properties:
               id: {type: string}
+              address: {type: string, description: Where other processes reach it.}
+              incarnation: {type: string, description: It differs for every start of the process.}
+              ready: {type: boolean, description: Whether its `/readyz` passed about a second ago.}
               release: {type: string}
               levels:
                 type: object

@@ -65,6 +65,9 @@ class ClusterTest(unittest.TestCase):
         both = self.client.searches(self.name, [{"query": "tabel"}, {"text": "chair"}])
         self.assertEqual([answer["total"] for answer in both], [25, 0])
 
+    def test_an_unknown_node_is_not_stoppable(self) -> None:
+        self.assertEqual(self.client.stoppable(["none", "nor/this"]), [])
+
     def test_finalizing_without_an_upgrade_changes_nothing(self) -> None:
         status = self.client.upgrade_status()
         self.assertIn("c1", [each["id"] for each in status["processes"]])

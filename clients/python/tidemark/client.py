@@ -177,6 +177,12 @@ class Tidemark:
         changes: list[Json] = self.call("GET", "/v1/changes/slow")["changes"]
         return changes
 
+    def stoppable(self, nodes: Iterable[str]) -> list[Json]:
+        """Those of these nodes that are safe to stop together. Earlier ones are taken first."""
+        ids = ",".join(quote(node, safe="") for node in nodes)
+        together: list[Json] = self.call("GET", f"/v1/nodes/{ids}/stoppable")["nodes"]
+        return together
+
     def upgrade_status(self) -> Json:
         """The cluster's feature level, and which levels each process supports."""
         return self.call("GET", "/v1/upgrade")

@@ -317,6 +317,12 @@ export class Tidemark {
     return (await this.#call<Schemas["NodeList"]>("GET", "/v1/nodes")).nodes;
   }
 
+  /** Those of these nodes that are safe to stop together. Earlier ones are taken first. */
+  async stoppable(nodes: string[]): Promise<Schemas["NodeStatus"][]> {
+    const path = `/v1/nodes/${nodes.map(encodeURIComponent).join(",")}/stoppable`;
+    return (await this.#call<Schemas["NodeList"]>("GET", path)).nodes;
+  }
+
   /** The cluster's feature level, and which levels each process supports. */
   async upgradeStatus(): Promise<Schemas["UpgradeStatus"]> {
     return this.#call("GET", "/v1/upgrade");

@@ -61,6 +61,7 @@ public final class Main {
           DropCommand.class,
           DrainCommand.class,
           ForgetCellCommand.class,
+          RestartCommand.class,
           UpgradeCommand.class,
           BackupCommands.Take.class,
           BackupCommands.Restore.class,

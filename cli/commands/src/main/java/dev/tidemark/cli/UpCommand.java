@@ -112,6 +112,10 @@ final class UpCommand implements Callable<Integer> {
         say("The stand-in for S3 has stopped: see logs/store.log, and run 'up' again.");
       }
       for (LocalProcess process : cluster.processes()) {
+        if (restartRequest(dir, process.id()).toFile().delete()) {
+          down.add(process);
+          cluster.stopAndStart(process);
+        }
         if (process.isAlive()) {
           if (down.remove(process)) {
             say(process + " runs again, as process " + process.pid() + ".");
@@ -123,6 +127,11 @@ final class UpCommand implements Callable<Integer> {
       cluster.publish();
       Thread.sleep(WATCH);
     }
+  }
+
+  /** The file by which 'tidemark restart' asks for a process to be stopped and started. */
+  static Path restartRequest(Path dir, String id) {
+    return dir.resolve(id + ".restart");
   }
 
   private void say(String line) {

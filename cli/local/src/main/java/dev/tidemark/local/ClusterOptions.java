@@ -25,6 +25,7 @@ public final class ClusterOptions {
   boolean faultHooks;
   boolean eventLogs;
   final Map<String, Integer> wirePorts = new TreeMap<>();
+  int zones;
   final Map<String, String> environment = new TreeMap<>();
   private final Map<Role, List<String>> arguments = new EnumMap<>(Role.class);
   private final Map<Role, List<String>> jvmFlags = new EnumMap<>(Role.class);
@@ -128,6 +129,12 @@ public final class ClusterOptions {
   /** Sets a variable for every process. It is not recorded, so it may hold a secret. */
   public ClusterOptions environment(String name, String value) {
     environment.put(name, value);
+    return this;
+  }
+
+  /** Deals the query nodes out to so many zones. By default they have none. */
+  public ClusterOptions zones(int count) {
+    zones = count;
     return this;
   }
 

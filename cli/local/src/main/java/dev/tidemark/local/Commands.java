@@ -108,6 +108,10 @@ final class Commands {
     if (options.eventLogs && role == Role.NODE) {
       command.add("--event-log=" + options.eventLog(member.id()));
     }
+    if (options.zones > 0 && role == Role.NODE) {
+      int number = Integer.parseInt(member.id().replaceAll(".*\\D", ""));
+      command.add("--zone=z" + (1 + (number - 1) % options.zones));
+    }
     command.addAll(options.argumentsOf(role));
     return List.copyOf(command);
   }

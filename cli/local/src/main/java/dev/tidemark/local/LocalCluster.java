@@ -287,6 +287,14 @@ public final class LocalCluster implements AutoCloseable {
     return tool.waitFor() == 0;
   }
 
+  /** Stops a process by SIGTERM and starts it again, unless the whole cluster has stopped. */
+  public synchronized void stopAndStart(LocalProcess process) {
+    if (!stopped) {
+      process.stop();
+      process.start();
+    }
+  }
+
   /** Whether this machine's stand-in for S3 has ended by itself. */
   public boolean hasLostStandIn() {
     return standIn != null && !standIn.isAlive() && !stopped;

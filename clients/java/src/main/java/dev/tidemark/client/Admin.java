@@ -37,6 +37,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that define collections and look after the cluster. */
@@ -255,6 +256,12 @@ public final class Admin {
 
   public List<NodeStatus> nodes() {
     return calls.get("/v1/nodes", NodeList.class).nodes();
+  }
+
+  /** Those of these nodes that are safe to stop together. Earlier ones are taken first. */
+  public List<NodeStatus> stoppable(List<String> nodes) {
+    String ids = nodes.stream().map(Admin::segment).collect(Collectors.joining(","));
+    return calls.get("/v1/nodes/" + ids + "/stoppable", NodeList.class).nodes();
   }
 
   /** Starts moving every copy off a node. It may be stopped once it is {@code safeToStop}. */

@@ -194,6 +194,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     (_, _) -> CompletableFuture.supplyAsync(replica::hasHadCollections))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, log::serve));
+    wire.health().watchReadiness(this::isReady);
     if (config.admin() != null) {
       parts.own(new AdminServer(wire, config.admin(), this::isReady, metrics.registry()));
     }

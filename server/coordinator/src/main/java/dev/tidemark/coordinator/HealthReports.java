@@ -3,7 +3,6 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.trace.LastMinute;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Problem;
@@ -52,7 +51,7 @@ final class HealthReports {
    */
   UpgradeStatus addTo(UpgradeStatus planned) {
     var processes = new ArrayList<>(peers.releases());
-    processes.add(new UpgradeStatus.Member(wire.id(), Health.RELEASE, FeatureLevels.SUPPORTED));
+    processes.add(wire.asMember());
     processes.removeIf(each -> CellHeartbeat.isAnotherCell(each.id()));
     Set<String> present =
         processes.stream().map(UpgradeStatus.Member::id).collect(Collectors.toSet());

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 class WriteProblemsTest {
   private static Health.Report report(Kind kind, long writes, String why) {
-    return new Health.Report("", List.of(), List.of(new WriteTrouble("shop", kind, writes, why)));
+    return new Health.Report(
+        "", List.of(), List.of(new WriteTrouble("shop", kind, writes, why)), true);
   }
 
   @Test

@@ -137,6 +137,7 @@ public final class NodeProcess implements AutoCloseable {
         Objects.requireNonNullElse(
             config.url(), scheme + Addresses.format(config.http().host(), http.port()));
     shell.start(address, url);
+    wire.health().watchReadiness(() -> service.whyShutOut().or(service::whyNotReady).isEmpty());
     LOG.info("Node {} serves clients at {} and other nodes at {}", config.id(), url, address);
   }
 

@@ -105,6 +105,7 @@ public final class WorkerProcess implements AutoCloseable {
     String bound = wire.listen(config.listen(), writes.handlers());
     address = Objects.requireNonNullElse(config.advertise(), bound);
     wire.advertise(address);
+    wire.health().watchReadiness(link::isConnected);
     if (config.admin() != null) {
       parts.own(new AdminServer(wire, config.admin(), link::isConnected, metrics.registry));
     }

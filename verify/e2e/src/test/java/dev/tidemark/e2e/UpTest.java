@@ -71,6 +71,21 @@ class UpTest {
     }
   }
 
+  @Test
+  void itsProcessesRestartInTurnWhileItServes() throws Exception {
+    up();
+    ClusterFile before = ClusterFile.read(dir);
+    List<String> nodes = before.processes().stream().skip(4).map(ClusterFile.Entry::url).toList();
+    try (var client = TidemarkClient.builder(nodes).build()) {
+      Shop shop = new Shop(client, "shop", 2).write(3);
+      shop.whileSearching(
+          () -> Cli.OFFLINE.ok("restart", "--dir=" + dir, "--role=node", "--url=" + before.url()));
+    }
+    for (ClusterFile.Entry process : before.processes()) {
+      assertThat(process.running().isEmpty()).isEqualTo(nodes.contains(process.url()));
+    }
+  }
+
   /** Without the whole store, a group that has restarted gives its nodes nothing to load. */
   @ParameterizedTest
   @CsvSource({"store/1, n1, Cannot load 1/", "store, c1, has no mark of this cluster"})

@@ -168,6 +168,7 @@ final class Calls {
           Call.ListDrafts _,
           Call.ListCheckpoints _,
           Call.ListNodes _,
+          Call.ListStoppable _,
           Call.Cluster _,
           Call.InUse _,
           Call.LookUp _ ->
@@ -188,6 +189,7 @@ final class Calls {
       case Call.ListCollections _ -> listings.list(CellView::summaries, outcome);
       case Call.Cluster _ -> listings.list(CellView::cluster, outcome);
       case Call.ListNodes _ -> listings.list(CellView::nodes, outcome);
+      case Call.ListStoppable c -> listings.list(cell -> cell.stoppable(c.nodes()), outcome);
       case Call.Unused c ->
           planner
               .garbage()
@@ -353,6 +355,7 @@ final class Calls {
           Call.ListCollections _,
           Call.Cluster _,
           Call.ListNodes _,
+          Call.ListStoppable _,
           Call.Drain _,
           Call.Forget _,
           Call.Create _,

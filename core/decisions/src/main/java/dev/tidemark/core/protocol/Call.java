@@ -229,6 +229,9 @@ public sealed interface Call<R> {
 
   record ListNodes() implements OnNodes {}
 
+  /** Those of these nodes that can stop together. An id of no node of this cell is passed over. */
+  record ListStoppable(List<String> nodes) implements OnNodes {}
+
   /** Starts or stops moving every copy off a node. */
   record Drain(String node, boolean draining) implements OnNodes {}
 

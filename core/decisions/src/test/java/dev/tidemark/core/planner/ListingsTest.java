@@ -132,6 +132,23 @@ class ListingsTest {
     assertThat(unsafeToStop()).hasSize(4);
   }
 
+  @Test
+  void nodesMayStopTogetherOnlyIfTheRestHaveTheirShardsAndCanCarryThem() {
+    rig.call(new Call.ListCollections())
+        .collections()
+        .forEach(each -> rig.call(new Call.Drop(each.name())));
+    rig.create("hot", 1, 3);
+    List<String> holders = holders("hot");
+    assertThat(stoppable(holders)).isEqualTo(holders.subList(0, 2));
+    search("hot", holders, 0.35);
+    assertThat(unsafeToStop()).isEmpty();
+    assertThat(stoppable(holders)).isEqualTo(holders.subList(0, 1));
+  }
+
+  private List<String> stoppable(List<String> ids) {
+    return rig.call(new Call.ListStoppable(ids)).nodes().stream().map(NodeStatus::id).toList();
+  }
+
   private List<String> holders(String collection) {
     return rig.state(collection).placement().serving().stream().map(Copy::node).toList();
   }

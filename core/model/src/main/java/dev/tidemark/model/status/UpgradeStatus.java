@@ -19,15 +19,27 @@ public record UpgradeStatus(
     int level, int newestLevel, List<String> waitingFor, List<Member> processes) {
   private static final int NAMED = 10;
 
-  /** A coordinator, a query node or a running worker. An absent one has no release or levels. */
+  /**
+   * A coordinator, a query node or a running worker. An absent one has only its id.
+   *
+   * @param address where other processes reach it
+   * @param incarnation differs for every start of the process
+   * @param ready what its readiness probe said, about a second ago
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Member(String id, @Nullable String release, @Nullable FeatureLevels levels) {
+  public record Member(
+      String id,
+      @Nullable String release,
+      @Nullable FeatureLevels levels,
+      @Nullable String address,
+      @Nullable String incarnation,
+      @Nullable Boolean ready) {
     public static Member absent(String id) {
-      return new Member(id, null, null);
+      return new Member(id, null, null, null, null, null);
     }
 
     public Member in(String cell) {
-      return new Member(cell + "/" + id, release, levels);
+      return new Member(cell + "/" + id, release, levels, address, incarnation, ready);
     }
 
     private boolean supports(int level) {

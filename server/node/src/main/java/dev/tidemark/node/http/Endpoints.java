@@ -137,6 +137,8 @@ final class Endpoints {
             overview::finalizeUpgrade),
         Endpoint.of("nodes", "GET /v1/nodes", CLUSTER_STATUS, overview::nodes),
         Endpoint.of(
+            "stoppable", "GET /v1/nodes/{nodes}/stoppable", CLUSTER_STATUS, overview::stoppable),
+        Endpoint.of(
             "drain",
             "PUT /v1/nodes/{node}/drain",
             MANAGE_CLUSTER,

@@ -89,6 +89,13 @@ final class Overview {
     return reply(request, new Call.ListNodes(), Overview::nodeList);
   }
 
+  CompletableFuture<Reply> stoppable(Request request) {
+    return reply(
+        request,
+        new Call.ListStoppable(List.of(request.item().split(",", -1))),
+        Overview::nodeList);
+  }
+
   private static NodeList nodeList(Parts<Call.Nodes> parts) {
     return new NodeList(
         parts.items(Call.Nodes::nodes, (node, cell) -> node.in(cell)).toList(),

@@ -211,7 +211,8 @@ class SampleService implements HttpService {
               UpgradeStatus.of(
                   1,
                   List.of(
-                      new UpgradeStatus.Member("c1", "0.6.0", new FeatureLevels(1, 1)),
+                      new UpgradeStatus.Member(
+                          "c1", "0.6.0", new FeatureLevels(1, 1), "a:7410", "5f", true),
                       UpgradeStatus.Member.absent("n1")));
           case Call.ListSlow _ -> new SlowChanges(List.of(TRACE));
           case Call.Cluster _ ->

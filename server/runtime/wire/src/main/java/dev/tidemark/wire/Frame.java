@@ -4,6 +4,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.UpgradeStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -67,6 +68,11 @@ final class Frame {
       String release,
       FeatureLevels levels,
       int level) {
+    UpgradeStatus.Member asMember(boolean ready) {
+      return new UpgradeStatus.Member(
+          id, release, levels, address, Long.toHexString(incarnation), ready);
+    }
+
     /** Why its sender's release cannot talk with the other's, or null if it can. */
     @Nullable String conflictWith(Hello other) {
       if (protocol != other.protocol) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -22,13 +23,15 @@ public final class Health {
           Health.class.getPackage().getImplementationVersion(), "(unpackaged)");
 
   /** What a process tells the coordinators. */
-  public record Report(String release, List<String> warnings, List<WriteTrouble> writes) {
+  public record Report(
+      String release, List<String> warnings, List<WriteTrouble> writes, boolean ready) {
     public static final Topic<Report> TOPIC = Topic.of(8, Report.class);
   }
 
   private final List<Supplier<Optional<String>>> requirements = new CopyOnWriteArrayList<>();
   private final List<Supplier<Optional<String>>> warnings = new CopyOnWriteArrayList<>();
-  private volatile Report report = new Report(RELEASE, List.of(), List.of());
+  private volatile Report report = new Report(RELEASE, List.of(), List.of(), false);
+  private volatile BooleanSupplier ready = () -> false;
   private volatile Supplier<List<WriteTrouble>> writes = List::of;
 
   /** The process is not ready while {@code obstacle} gives a reason, which is also a warning. */
@@ -55,6 +58,11 @@ public final class Health {
     writes = troubles;
   }
 
+  /** Gives what else its readiness probe asks, for the {@link Report}. */
+  public void watchReadiness(BooleanSupplier probe) {
+    ready = probe;
+  }
+
   public Optional<String> whyNotReady() {
     return reasons(requirements).findFirst();
   }
@@ -69,7 +77,8 @@ public final class Health {
     if (now.size() > report.warnings().size()) {
       now.forEach(warning -> LOG.warn("{}", warning));
     }
-    report = new Report(RELEASE, now, writes.get());
+    report =
+        new Report(RELEASE, now, writes.get(), whyNotReady().isEmpty() && ready.getAsBoolean());
   }
 
   private static Stream<String> reasons(List<Supplier<Optional<String>>> sources) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -106,8 +107,13 @@ public final class PeerServer {
   /** The release and levels of each process that is connected. An id may be there twice. */
   public synchronized List<UpgradeStatus.Member> releases() {
     return Stream.concat(reports.keySet().stream(), seats.all().stream())
-        .map(Connection::hello)
-        .map(said -> new UpgradeStatus.Member(said.id(), said.release(), said.levels()))
+        .map(
+            from ->
+                from.hello()
+                    .asMember(
+                        Optional.ofNullable(reports.get(from))
+                            .filter(Health.Report::ready)
+                            .isPresent()))
         .distinct()
         .toList();
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.wire;
 
 import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.model.status.UpgradeStatus;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -351,5 +353,10 @@ public final class Wire implements AutoCloseable {
     for (EventLoopGroup loops : List.of(linkLoops, bulkLoops, eventLoops)) {
       loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
     }
+  }
+
+  /** This process, as status lists it. */
+  public UpgradeStatus.Member asMember() {
+    return self.hello(0, Set.of(), null).asMember(health().report().ready());
   }
 }

@@ -20,10 +20,13 @@ import java.util.regex.Pattern;
  * @param seconds until it is undone
  */
 record TimedFault(Action action, String victim, int second, int seconds) {
+  /** The victim of a rolling restart, which is written {@code stop:all@20}. */
+  static final String ALL = "all";
+
   private static final int DEFAULT_SECONDS = 5;
   private static final Pattern FORM =
       Pattern.compile(
-          "(kill|stop|pause|cut):(leader|follower|worker|node|[cwn]\\d+)@(\\d{1,6})(?:\\+(\\d{1,6}))?");
+          "(kill|stop|pause|cut):(leader|follower|worker|node|all|[cwn]\\d+)@(\\d{1,6})(?:\\+(\\d{1,6}))?");
 
   enum Action {
     KILL,
@@ -37,7 +40,7 @@ record TimedFault(Action action, String victim, int second, int seconds) {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static TimedFault parse(String text) {
     Matcher parts = FORM.matcher(text);
-    if (!parts.matches()) {
+    if (!parts.matches() || (parts.group(2).equals(ALL) && !parts.group(1).equals("stop"))) {
       throw new IllegalArgumentException(
           text + " is no fault: write one as in kill:leader@20, or pause:node@20+10");
     }

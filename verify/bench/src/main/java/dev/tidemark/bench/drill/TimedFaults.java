@@ -2,19 +2,23 @@ package dev.tidemark.bench.drill;
 
 import dev.tidemark.bench.report.Distribution;
 import dev.tidemark.bench.report.Report;
+import dev.tidemark.bench.run.Clock;
 import dev.tidemark.bench.run.Drill;
 import dev.tidemark.bench.run.Run;
 import dev.tidemark.bench.run.Tally;
 import dev.tidemark.client.Admin;
+import dev.tidemark.client.RollingRestart;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.status.NodeStatus;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +47,10 @@ record TimedFaults(List<TimedFault> faults) implements Drill {
     if (!inTime) {
       return;
     }
+    if (fault.victim().equals(TimedFault.ALL)) {
+      restartAll(run, fault);
+      return;
+    }
     String id =
         candidates(run, fault.victim()).stream()
             .filter(afflicted::add)
@@ -53,6 +61,28 @@ record TimedFaults(List<TimedFault> faults) implements Drill {
     fault.inflictOn(process, run.plan().workload().cluster().store());
     process.awaitReady();
     afflicted.remove(id);
+  }
+
+  private void restartAll(Run run, TimedFault fault) {
+    String name = "restart of all at " + fault.second() + " s";
+    run.afterwards(report -> conclude(report, run.tally(), fault, name));
+    long start = System.nanoTime();
+    RollingRestart.Restarter restarter =
+        server -> {
+          LocalProcess process = run.testbed().local().process(server.id());
+          process.stop();
+          process.start();
+        };
+    Consumer<String> progress =
+        step -> run.tally().figure(step + " At, s", (double) run.schedule().second());
+    try {
+      new RollingRestart(run.testbed().admin(), restarter, Steps.CONVERGE, progress)
+          .run(Set.of(RollingRestart.Role.values()), null);
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+    run.tally().figure(name + ": took, s", Clock.secondsSince(start));
+    run.tally().require("the restart ends under load", !run.schedule().isOver(), name);
   }
 
   /** The ids that a victim's name may stand for, the first choice first. */

@@ -75,6 +75,7 @@ public final class Testbed implements AutoCloseable {
             .cells(shape.cells())
             .nodes(shape.nodes() / shape.cells())
             .workers(Math.ceilDiv(shape.workers(), shape.cells()))
+            .zones(shape.zones())
             .memory(budgetBytes)
             .faultHooks(workload.drill() != null || !shape.store().isEmpty())
             .eventLogs(false);

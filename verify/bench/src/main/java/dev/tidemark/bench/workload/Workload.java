@@ -68,6 +68,7 @@ public record Workload(
    * @param store the faults and delays to put in front of the store, or empty for none
    * @param launcher the {@code tidemark} of the release to measure, or empty for this one
    * @param arguments further arguments for each role's processes
+   * @param zones how many zones share the nodes evenly, or 0 for none
    */
   public record Cluster(
       int cells,
@@ -79,7 +80,8 @@ public record Workload(
       String store,
       String launcher,
       Map<Role, List<String>> arguments,
-      Map<Role, List<String>> jvmFlags) {
+      Map<Role, List<String>> jvmFlags,
+      int zones) {
     public Cluster {
       require(nodes > 0 && workers > 0, "a cluster needs a node and a worker");
       require(cells > 0 && nodes % cells == 0, "cluster.nodes must be a multiple of cluster.cells");

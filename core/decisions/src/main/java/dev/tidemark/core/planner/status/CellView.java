@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner.status;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
@@ -10,13 +9,12 @@ import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.Problem;
 import dev.tidemark.model.status.State;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +36,8 @@ public record CellView(Totals totals, List<CollectionView> collections) {
       Memory memory,
       double load,
       Map<String, Long> heat,
-      boolean warming) {}
+      boolean warming,
+      boolean stopping) {}
 
   private Stream<CollectionView> withoutDrafts() {
     return collections.stream().filter(each -> !each.isDraft());
@@ -50,33 +49,29 @@ public record CellView(Totals totals, List<CollectionView> collections) {
 
   /** A node is safe to stop if others have its shards in sync, and can carry its searches. */
   public Call.Nodes nodes() {
-    Map<String, Node> byId =
-        totals.nodes().stream().collect(Collectors.toMap(node -> node.info().id(), node -> node));
-    var copies = new HashMap<String, Integer>();
-    var takeovers = new HashMap<String, Takeover>();
-    byId.forEach((id, node) -> takeovers.put(id, new Takeover(node, byId)));
-    for (CollectionView collection : collections) {
-      for (String node :
-          collection.catalog().placement().all().stream().map(Copy::node).distinct().toList()) {
-        copies.merge(node, 1, Integer::sum);
-        Takeover takeover = takeovers.get(node);
-        if (takeover != null && !collection.isDraft()) {
-          takeover.add(collection);
-        }
-      }
-    }
+    var takeover = new Takeover(totals.nodes(), collections);
     return new Call.Nodes(
         totals.nodes().stream()
-            .map(
-                node ->
-                    status(
-                        node,
-                        copies.getOrDefault(node.info().id(), 0),
-                        Objects.requireNonNull(takeovers.get(node.info().id())).isSafe()))
+            .map(node -> status(node, takeover.heldBy(node).size(), takeover.isSafe(List.of(node))))
             .sorted(
                 Comparator.comparingInt((NodeStatus node) -> node.id().length())
                     .thenComparing(NodeStatus::id))
             .toList());
+  }
+
+  /** Takes each of these nodes in turn, if it is safe to stop along with those taken so far. */
+  public Call.Nodes stoppable(List<String> ids) {
+    var takeover = new Takeover(totals.nodes(), collections);
+    var together = new ArrayList<Node>();
+    for (Node node :
+        ids.stream().distinct().map(takeover::node).flatMap(Optional::stream).toList()) {
+      together.add(node);
+      if (!takeover.isSafe(together)) {
+        together.removeLast();
+      }
+    }
+    return new Call.Nodes(
+        together.stream().map(node -> status(node, takeover.heldBy(node).size(), true)).toList());
   }
 
   private static NodeStatus status(Node node, int copies, boolean safeToStop) {

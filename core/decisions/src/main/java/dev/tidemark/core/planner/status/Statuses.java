@@ -159,7 +159,8 @@ public final class Statuses {
               node.memory(),
               node.load(),
               node.heat(),
-              node.isWarming()));
+              node.isWarming(),
+              node.isStopping()));
     }
     return new CellView.Totals(
         planner.catalog().term(), nodes, workers.ids().size(), freshness, jobs.problems());

@@ -1,15 +1,19 @@
 package dev.tidemark.core.planner.status;
 
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Where one node's searches would go if it stopped. With only a look at what was in sync, a rolling
- * restart left a busy collection to a node that could not carry it (ListingsTest).
+ * Where some nodes' searches would go if they stopped. With only a look at what was in sync, a
+ * rolling restart left a busy collection to a node that could not carry it (ListingsTest).
  */
 final class Takeover {
   /**
@@ -18,56 +22,76 @@ final class Takeover {
    */
   private static final double MOST_LOAD = 2 * FromPeer.Report.HOT_SHARE;
 
-  private final CellView.Node stopping;
-  private final Map<String, CellView.Node> nodes;
+  private final Map<String, CellView.Node> nodes = new HashMap<>();
+  private final Map<String, List<CollectionView>> held = new HashMap<>();
 
-  /** By node, the cores that it would have to find. */
-  private final Map<String, Double> added = new HashMap<>();
-
-  private boolean stranded;
-
-  Takeover(CellView.Node stopping, Map<String, CellView.Node> nodes) {
-    this.stopping = stopping;
-    this.nodes = nodes;
-  }
-
-  /** Hands each shard to its other copies, in proportion to the cores that they have to spare. */
-  void add(CollectionView collection) {
-    ShardSet held = collection.shardsOn(stopping.info().id());
-    double cores = stopping.heat().getOrDefault(collection.catalog().spec().name(), 0L) / 1e6;
-    for (int shard : held.stream().toArray()) {
-      List<CellView.Node> heirs =
-          collection.inSync().stream()
-              .filter(copy -> copy.shards().contains(shard))
-              .map(copy -> nodes.get(copy.node()))
-              .filter(Objects::nonNull)
-              .filter(this::canInherit)
-              .toList();
-      double spare = heirs.stream().mapToDouble(Takeover::spareCores).sum();
-      if (heirs.isEmpty() || (cores > 0 && spare == 0)) {
-        stranded = true;
-      } else if (cores > 0) {
-        for (CellView.Node heir : heirs) {
-          added.merge(
-              heir.info().id(), cores / held.size() * spareCores(heir) / spare, Double::sum);
-        }
-      }
+  Takeover(List<CellView.Node> all, List<CollectionView> collections) {
+    all.forEach(node -> nodes.put(node.info().id(), node));
+    for (CollectionView collection : collections) {
+      collection.catalog().placement().all().stream()
+          .map(Copy::node)
+          .distinct()
+          .forEach(id -> held.computeIfAbsent(id, _ -> new ArrayList<>()).add(collection));
     }
   }
 
-  /** Nodes that had just restarted lost the searches left to them (journal/warming-up.md). */
-  private boolean canInherit(CellView.Node other) {
-    return !other.info().id().equals(stopping.info().id())
-        && !(other.warming() && stopping.load() > 0);
+  Optional<CellView.Node> node(String id) {
+    return Optional.ofNullable(nodes.get(id));
   }
 
-  boolean isSafe() {
-    return !stranded
-        && added.entrySet().stream()
-            .allMatch(
-                each ->
-                    each.getValue()
-                        <= spareCores(Objects.requireNonNull(nodes.get(each.getKey()))));
+  List<CollectionView> heldBy(CellView.Node node) {
+    return held.getOrDefault(node.info().id(), List.of());
+  }
+
+  /** Whether other nodes have all their shards in sync, and the cores for their searches. */
+  boolean isSafe(List<CellView.Node> stopping) {
+    Set<String> ids = stopping.stream().map(node -> node.info().id()).collect(Collectors.toSet());
+    var addedCores = new HashMap<String, Double>();
+    for (CellView.Node node : stopping) {
+      for (CollectionView collection : heldBy(node)) {
+        if (!collection.isDraft() && !handOn(collection, node, ids, addedCores)) {
+          return false;
+        }
+      }
+    }
+    return addedCores.entrySet().stream()
+        .allMatch(each -> each.getValue() <= spareCores(node(each.getKey()).orElseThrow()));
+  }
+
+  /**
+   * Hands each shard to its other copies, in proportion to the cores that they have to spare, and
+   * says whether each has one.
+   */
+  private boolean handOn(
+      CollectionView collection,
+      CellView.Node from,
+      Set<String> stopping,
+      Map<String, Double> addedCores) {
+    ShardSet shards = collection.shardsOn(from.info().id());
+    double cores = from.heat().getOrDefault(collection.catalog().spec().name(), 0L) / 1e6;
+    for (int shard : shards.stream().toArray()) {
+      List<CellView.Node> heirs =
+          collection.inSync().stream()
+              .filter(copy -> copy.shards().contains(shard) && !stopping.contains(copy.node()))
+              .flatMap(copy -> node(copy.node()).stream())
+              .filter(other -> canInherit(other, from))
+              .toList();
+      double spare = heirs.stream().mapToDouble(Takeover::spareCores).sum();
+      if (heirs.isEmpty() || (cores > 0 && spare == 0)) {
+        return false;
+      } else if (cores > 0) {
+        for (CellView.Node heir : heirs) {
+          addedCores.merge(
+              heir.info().id(), cores / shards.size() * spareCores(heir) / spare, Double::sum);
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Nodes that had just restarted lost the searches left to them (journal/warming-up.md). */
+  private static boolean canInherit(CellView.Node heir, CellView.Node from) {
+    return !heir.stopping() && !(heir.warming() && from.load() > 0);
   }
 
   private static double spareCores(CellView.Node node) {
