@@ -64,7 +64,7 @@ class RestartCommandTest {
       shop.write(1).checkWhole(client);
 
       cluster.process("c1").kill();
-      assertThat(cli.fails("restart", ask, "--wait=1", "--timeout=120"))
+      assertThat(cli.fails("restart", ask, "--wait=1"))
           .contains("c1 is not running", "the other coordinators to be ready");
       assertThat(requests).isEmptyDirectory();
     }
