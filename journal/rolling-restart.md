@@ -1,0 +1,26 @@
+# Restarting everything under load
+
+## The problem
+
+A node closed its port at SIGTERM, so a load balancer lost what it sent until its next probe: 0.97% of the searches in a window of 21 s. `safe_to_stop` answered for one node at a time, so 300 nodes took hours. Those who stopped several that were each safe could leave a hot collection to one node.
+
+## Draining
+
+At SIGTERM a node fails `/readyz` and reports that it is stopping. Wherever other copies are in sync, the planner then leaves its copies out of routes, leads and promotions (`ReplicaSet.withoutStopping`). Without the last, a large version could go into service on the one copy that is about to close. If every node stops, nothing is left out.
+
+It serves until no request has come for a second. A fixed pause would be too long for an idle node or too short for a slow balancer. Each reply closes its connection, since a balancer of connections moves no open one. The limit of 4 s keeps the whole stop within Docker's ten.
+
+A worker hands its jobs back by closing its connection, as before. It no longer reports the interrupted ones as failures first, which counted against them.
+
+## The command
+
+`RollingRestart` asks which of a zone's remaining nodes can stop together, restarts those, and asks again. The planner answers, since it has each collection's heat on each node. A client would need a call for each collection, and still lack that.
+
+| option | why not |
+| --- | --- |
+| A call that makes a process exit, for its supervisor to start it again | It installs no release, and a Kubernetes pod would keep its old image. So the user gives a command. |
+| Trusting that command's exit | One that returns early, or restarts nothing, would let the next zone go too soon. So it waits for another incarnation that is ready. |
+| A fixed number of nodes at a time | The right one depends on the load. |
+| Evictions on Kubernetes | A budget counts pods and knows no zones. The script that evicts stays, for a cluster with no leader to ask. |
+
+Nothing is reserved, so two restarts at once, or a restart during a machine's drain, can stop too much.
