@@ -684,4 +684,4 @@ It also checked that the simulator's wait for a flush rose from 2 to 11 minutes 
 
 Chaos reported a wrong sum for an own engine's collection of one shard. Its `Pipeline` had rewritten one row in two segments of one seal, which have no order, and the sum was off by just the difference between those two rows. Only a seal's first segment of a shard now rewrites a row.
 
-`OldCopyTest`'s check of numbers keeps its assertions, but counts as skipped in a run that meets [LOG-32](bugs/LOG-32.md).
+`OldCopyTest`'s check of numbers counted as skipped in a run that met [LOG-32](bugs/LOG-32.md), until that was fixed.

@@ -1,22 +1,22 @@
-# CLI-35: one JSON row with a field let all the others erase it
+# CLI-35: JSON rows with a field let the others erase it
 
 **Found by** a model that tried other examples of [CLI-32](CLI-32.md), on real processes.
 
-**How it showed.** A catalogue in JSON had 50 known products without `stock`, and one new product with it. The import erased the stock of all 50, made no remark and exited 0.
+**How it showed.** A catalogue in JSON had 50 known products without `stock`, and one new product with it. The import erased the stock of all 50, made no remark and exited 0. A row's first stock was also erased if it arrived between the look-up and the row's batch.
 
-**Cause.** A key of any one whole row counted as a column of the whole input.
+**Cause.** A key of any one whole row counted as a column of the whole input. And the look-up and the write were two steps.
 
-**Fix.** Each row speaks only for itself. Among the stored rows that an input replaces, no more may lose a field's value by leaving it out than name that field. CLI-32 is the case in which none names it. A loss that is allowed gets a remark.
+**Fix.** An import erases a value only if the row or `--clear` names its field. `ErasureCheck` refuses a row that leaves out a stored value. `UnnamedFields` sends a row that leaves out any other field as an upsert, which keeps a value that comes later.
 
 | also weighed | why not |
 | --- | --- |
-| Refuse every row that leaves out a stored value. | That is also how JSON ends a discount. Most nightly imports would need `--clear`. |
-| Let any one known row with the field speak for all. | The same bug, with a known product in place of the new one. |
-| Require a share of all rows to have the key. | A discount on one product in a thousand is ordinary. |
-| Count new rows too. | A large delivery of new products would let the known ones lose their stock. |
+| Let as many rows lose a field as name it. | This was the first fix, meant to spare nightly imports a flag. A file with stock on half its rows erased the rest's. That file and the end of a sale have the same bytes, so no margin can tell them apart. |
+| Refuse nothing, and always upsert. | A feed that ends a discount by leaving its key out would keep that discount, without a word. |
+| Look up, and then upsert every row. | It would close what is left, but every import would build its indexes on the query nodes. |
+| Guard each row with `_if`. | No filter can ask whether a text or a vector exists, and a line that fails its condition is dropped silently. |
 
-**Tests.** In `ImportErasureTest`, `oneJsonRowWithTheFieldDoesNotLetAllOthersEraseIt` was expected to fail. The tests after it have many new rows, a few known ones, a repeated id, XML, nulls, and an optional field that moves, in a file and in a stream.
+**Tests.** In `ImportErasureTest`, `norDoAllTheOtherRows` has one row of 1,101 that leaves the field out, and `aFirstValueThatArrivesAfterTheLookUpIsKept` lets another feed overtake the batch in a proxy.
 
-**What it cannot tell.** A file that keeps a field on half of its rows and leaves it out of the rest looks like the end of a sale, and passes with the remark. Past its first rows, a stream counts the rows that it has saved, new ones too. Otherwise it could not take back a discount that it had given itself. An id that is repeated counts once in each look-up.
+**Cost.** A feed that drops optional keys needs `--clear`, or nulls. Each batch costs a status call. 200,000 rows of 30 words took a node 4.9 and 9.6 CPU-seconds as whole rows, and 26 and 32 as upserts. They settled after 41 and 43 s, against 39 and 54. These are two runs each, on a very busy machine.
 
-**Cost.** An input with optional keys now costs one search for each thousand rows. One that ends most of a field's values needs `--clear`, or nulls.
+**What is left** is in [the manual](../../docs/import.md#a-field-that-the-file-lacks). A row that names every field goes whole, so it erases a field that is both added and filled while its batch is under way. That test is expected to fail. A file that creates its collection goes whole too, or every first load with optional keys would pay for upserts. And the last line of an id must erase what the input's earlier lines gave, which it cannot tell from another feed's value.

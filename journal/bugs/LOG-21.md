@@ -21,7 +21,7 @@ The first fix had only the nodes. We had reasoned that a small write leaves no t
 | Jump at every start. | It would hide the loss that it is there for. Each jump also ends the sweep of all older files, so a cluster that restarts would never free what it had abandoned. [Built, and left out](#the-last-second). |
 | Tell a copy by its files' inodes. | A machine or volume that is rolled back keeps them. Not built. |
 
-**What nothing shows.** [Skipping numbers](#the-lighter-skip) covers the rest. A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. A copy that knows of no mark is caught only by a later look if it predates the first worker, or if its first look is at a bare mount point. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
+**What nothing shows.** [Skipping numbers](#the-lighter-skip) and [holding deletes back](LOG-32.md) cover the rest. A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. A copy that knows of no mark is caught only by a later look if it predates the first worker, or if its first look is at a bare mount point. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
 
 **Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. `TallyTest` has repeated starts, a damaged file, a full store, and one that deletes nothing, which is given no more once it has 500 notes. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
 

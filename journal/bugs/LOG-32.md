@@ -1,11 +1,19 @@
-# LOG-32: an unnoticed older copy of a lone coordinator takes its own store for a copy
+# LOG-32: an unnoticed older copy of a lone coordinator named deleted files
 
 **Found by** `OldCopyTest`, in two of three runs.
 
-**How it showed.** A lone coordinator started on a copy of its directory that was a few seconds old, which neither a node nor the store's tally could tell. Small writes were saved and served, but every upload failed with "this is a copy of the cluster's store".
+**How it showed.** A lone coordinator started on a copy of its directory that neither a node nor [the tally](LOG-21.md) could tell from the right one. Every upload then failed with "this is a copy of the cluster's store". In another run a lost segment blocked the collection.
 
-**Cause,** from reading the code. A worker had turned the store's stamp since the copy was taken, and had removed the one that this catalog records.
+**Cause.** The tally reaches the store up to a second after a change. Within that second a worker could delete the stamp or the segments that the change had replaced.
 
-In another run the collection was blocked by a lost segment. We believe that a later compaction had removed it. A tiny collection's writes now reach the store within a second, where 0.5.0 kept them in the log.
+**Fix.** Nothing is deleted while a catalog that names it could still start. A position is *witnessed* once the store has a tally that was counted there or later. Unused files wait for that in the planner, a sweep's answer waits in the coordinator, and a worker keeps its old stamps until the catalog says that a later one is witnessed. In a larger group every position counts as witnessed.
 
-**Why it is open.** A missing stamp is also how a real copy of the store is known, and the worker cannot tell the two apart. The message names the file that ends it. The test is expected to fail in the runs that meet this.
+| also weighed | why not |
+| --- | --- |
+| Forget the stamp at each restart. | A worker on a place that the store was moved from would pass again. |
+| Keep files for some seconds more. | The tally can be late by any time. |
+| Hold back the message that orders a delete. | Each held job takes one of a worker's quick slots, and counts as lost after 3 s. |
+
+**Tests.** `OldCopyTest` used to forge the copy's tally, which no real copy can have. It now breaks the exchange of notes while the rest of the store works. `aCopyThatNothingShowsStillFindsItsSegmentsAndItsStamp` drops the collection meanwhile, and waits for three new stamps. `TallyTest` and `StoreClaimTest` have the parts.
+
+**Cost.** A lone coordinator frees files up to a second later. Each worker leaves one more stamp in the store. A store that can be read but refuses the note holds no delete back, since it may be full, so there the fault remains. A copy that is refused, and started with `accept-loss`, can name deleted files as it always could.

@@ -68,7 +68,7 @@ final class ImportCommand implements Callable<Integer> {
       names = "--clear",
       paramLabel = "FIELD",
       split = ",",
-      description = "Let any number of rows erase a field's values by leaving it out.")
+      description = "Let rows erase a field's values by leaving it out. '*' is every field.")
   List<String> cleared = new ArrayList<>();
 
   @Mixin PublishOptions publishing;
@@ -188,7 +188,7 @@ final class ImportCommand implements Callable<Integer> {
     if (existing.isEmpty()) {
       admin.create(collection, definition.with(fields).withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
-      job.watchStream(collection, source);
+      job.created(collection, source, fields);
       if (replacement != null) {
         replacement.begin(fields, fields, definition.shards);
       }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A proxy that lets a test act between a node's reply and its caller, one request at a time. */
@@ -24,7 +25,18 @@ final class Gateway implements AutoCloseable {
    * @param passes is given each request's method and path, and says whether its reply gets through
    */
   Gateway(Http node, BiPredicate<String, Http.Reply> passes) throws IOException {
-    server.createContext("/", call -> relay(call, node, passes));
+    this(node, _ -> {}, passes);
+  }
+
+  /** Also tells {@code arrives} of each request, before the node has it. */
+  Gateway(Http node, Consumer<String> arrives, BiPredicate<String, Http.Reply> passes)
+      throws IOException {
+    server.createContext(
+        "/",
+        call -> {
+          arrives.accept(call.getRequestMethod() + " " + call.getRequestURI().getRawPath());
+          relay(call, node, passes);
+        });
     server.start();
   }
 

@@ -2,14 +2,17 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** An import erases no field that its input mostly leaves out, unless it is told to. */
+/** An import erases no field that its input leaves out, unless it is told to. */
 class ImportErasureTest {
   private static final AtomicInteger NAMES = new AtomicInteger();
   private static final String TITLES = "id,title\nbare,Ash\nstocked,Elm\n";
@@ -152,30 +155,69 @@ class ImportErasureTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"--clear=stock", "--clear=*"})
+  void norDoAllTheOtherRows(String flag) throws IOException {
+    String others = lines(1_100, "{\"id\":\"p%d\",\"stock\":1}\n");
+    cli.ok("import", shop, file(others));
+    Path rows = file(others + "{\"id\":\"stocked\",\"title\":\"Elm\"}\n");
+
+    assertThat(cli.fails("import", shop, rows)).contains("line 1101: ", "--clear stock");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Oak\",\"stock\":0}");
+    cli.ok("import", shop, rows, flag);
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bare", "new"})
+  void aFirstValueThatArrivesAfterTheLookUpIsKept(String id) throws IOException {
+    importBehind(file("id,stock\n" + id + ",7\n"), file("id,title\n" + id + ",Ash\n"));
+
+    assertThat(row(id).path("stock").asInt(0)).isEqualTo(7);
+    assertThat(row(id).path("title").asString()).isEqualTo("Ash");
+  }
+
+  @Test
+  @KnownBug(id = "CLI-35", fails = "the new field", limit = "import.md#a-field-that-the-file-lacks")
+  void soIsOneWhoseFieldIsAddedWhileTheBatchIsUnderWay() throws IOException {
+    importBehind(
+        file("id,shelf\nbare,top\n"),
+        file("id,title,stock,body,look\nbare,Ash,,,\n"),
+        "--field=shelf:keyword");
+
+    assertThat(row("bare").has("shelf")).as("the new field").isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOptionalFieldMovesToOtherRowsWithARemarkHoweverLateTheyCome(boolean piped)
-      throws Exception {
-    String titles = lines(1_100, "{\"id\":\"p%d\",\"title\":\"Ash\"}\n");
-    cli.ok("import", shop, file(titles));
-    Path rows =
-        file(
-            "{\"id\":\"stocked\",\"title\":\"Elm\"}\n"
-                + titles
-                + "{\"id\":\"bare\",\"title\":\"Elm\",\"stock\":1}\n");
-    Path log = dir.resolve("log");
+  void theLastLineOfAnIdStillReplacesTheInputsEarlierOnes(boolean piped) throws Exception {
+    Path rows = file("{\"id\":\"new\",\"stock\":1}\n{\"id\":\"new\",\"title\":\"Ash\"}\n");
     Process run =
         Cli.process(
-                log,
+                dir.resolve("log"),
                 "import",
                 shop,
-                piped ? "-" : rows.toString(),
+                piped ? "-" : rows,
                 "--url=" + Clusters.shared().url())
             .redirectInput(rows.toFile())
             .start();
 
     assertThat(run.waitFor()).isZero();
-    assertThat(log).content().containsOnlyOnce("leave out stock lose their values there: 1 ");
-    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+    assertThat(row("new")).hasToString("{\"title\":\"Ash\"}");
+  }
+
+  /** Another feed's rows overtake the catalogue's batch. */
+  private void importBehind(Path feed, Path catalogue, String... flags) throws IOException {
+    Object[] overtaking =
+        Stream.concat(Stream.of("import", shop, feed, "--upsert"), Stream.of(flags)).toArray();
+    Consumer<String> arrives =
+        request -> {
+          if (request.endsWith("/rows")) {
+            cli.ok(overtaking);
+          }
+        };
+    try (var gateway = new Gateway(new Http(Clusters.shared().url()), arrives, (_, _) -> true)) {
+      Cli.OFFLINE.ok("import", shop, catalogue, "--timeout=60", "--url=" + gateway.url());
+    }
   }
 
   @Test

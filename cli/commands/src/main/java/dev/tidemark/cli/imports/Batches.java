@@ -63,6 +63,11 @@ final class Batches {
     }
   }
 
+  /** Whether the next line is the first of its batch. */
+  boolean isBetweenBatches() {
+    return rows == 0;
+  }
+
   /** Saves every row that was added, unless a batch has failed. More may be added afterwards. */
   void flush() {
     if (failed) {

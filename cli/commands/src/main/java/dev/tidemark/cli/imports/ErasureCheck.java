@@ -1,9 +1,9 @@
 package dev.tidemark.cli.imports;
 
+import dev.tidemark.api.Checks;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
-import dev.tidemark.cli.imports.Erasures.Loss;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
@@ -14,22 +14,20 @@ import dev.tidemark.model.status.CollectionStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Stops an input that would erase more of a field's values by leaving it out than it has rows that
- * name the field.
+ * Stops an input that would erase a stored value without naming its field.
  *
  * <p>A row replaces the whole earlier row, so a catalogue without stock erased what the stock feed
- * had written. But leaving a key out is also how JSON ends a discount, so the rows that name a
- * field are weighed against those that lose it. Only rows that the collection has count: a new
- * product's first stock says nothing of the others'. See {@code ImportErasureTest}.
+ * had written. But leaving a key out is also how JSON ends a discount, and the two inputs can have
+ * the same bytes. So the user must say which is meant. See {@code ImportErasureTest}.
  */
 final class ErasureCheck {
   private static final long MAX_HELD_BYTES = 4 << 20;
@@ -40,15 +38,6 @@ final class ErasureCheck {
   private final int batchRows;
   private final List<Line> held = new ArrayList<>();
   private long heldBytes;
-
-  /** The rows that were compared ahead, and that replace a stored one. */
-  private final NamedFields ahead = new NamedFields();
-
-  /** The rows that a stream has passed on, which the collection thus has too. */
-  private final NamedFields passed = new NamedFields();
-
-  private final Erasures streamed = new Erasures();
-  private final Set<String> remarked = new HashSet<>();
 
   /**
    * @param target the rows of a draft replace its collection's too, once it is published
@@ -66,21 +55,14 @@ final class ErasureCheck {
     if (replaced().allMatch(collection -> fieldsAtRisk(collection, source::leavesOut).isEmpty())) {
       return;
     }
-    var erasures = new Erasures();
-    Runnable compareHeld = () -> compare(release(), source::leavesOut, ahead, erasures);
     source.peek(
         spec,
         line -> {
           if (holdIsFullWith(line)) {
-            compareHeld.run();
+            flush(_ -> {});
           }
         });
-    compareHeld.run();
-    List<Loss> refused = erasures.above(ahead::rowsNaming);
-    if (!refused.isEmpty()) {
-      throw Erasures.refusal(Erasures.firstOf(refused), refused);
-    }
-    erasures.all().forEach(this::remark);
+    flush(_ -> {});
   }
 
   /** Takes the next line of a stream. */
@@ -92,32 +74,28 @@ final class ErasureCheck {
 
   /** Passes on the lines that it holds, or those before the one at which it throws. */
   void flush(Consumer<Line> onward) {
-    List<Line> lines = release();
-    var replacing = new NamedFields();
-    Map<String, Set<String>> stored =
-        compare(
-            lines,
-            field -> lines.stream().anyMatch(line -> line.leavesOut(field)),
-            replacing,
-            streamed);
-    // The rows that were compared ahead come by again, and must not count twice.
-    List<Loss> refused =
-        streamed.above(
-            field ->
-                Math.max(
-                    ahead.rowsNaming(field),
-                    passed.rowsNaming(field) + replacing.rowsNaming(field)));
-    streamed.all().stream().filter(loss -> !refused.contains(loss)).forEach(this::remark);
+    List<Line> lines = List.copyOf(held);
+    held.clear();
+    heldBytes = 0;
+    Map<String, Set<String>> stored = valuesAtRisk(lines);
+    Function<Line, Stream<String>> erased =
+        line -> stored.getOrDefault(line.id(), Set.of()).stream().filter(line::leavesOut);
     for (Line line : lines) {
-      for (Loss loss : refused) {
-        if (line.leavesOut(loss.field())
-            && stored.getOrDefault(line.id(), Set.of()).contains(loss.field())) {
-          throw Erasures.refusal(line, refused);
-        }
+      if (erased.apply(line).findAny().isPresent()) {
+        throw refusal(line, lines.stream().flatMap(erased).distinct().sorted().toList());
       }
       onward.accept(line);
-      passed.add(line);
     }
+  }
+
+  private static ImportException refusal(Line at, List<String> fields) {
+    return new ImportException(
+        at.number(),
+        ("rows such as %s leave out %s, and would lose their values there, since a row replaces"
+                + " the whole earlier row. To keep them, add the column, or change only the"
+                + " input's own fields with --upsert or --patch. To erase them, pass --clear %s,"
+                + " or --clear '*' if this input is the only source of every field")
+            .formatted(Checks.quote(at.id()), String.join(", ", fields), String.join(",", fields)));
   }
 
   private boolean holdIsFullWith(Line line) {
@@ -126,42 +104,13 @@ final class ErasureCheck {
     return held.size() >= Limits.MAX_IDS || heldBytes >= MAX_HELD_BYTES;
   }
 
-  private List<Line> release() {
-    List<Line> lines = List.copyOf(held);
-    held.clear();
-    heldBytes = 0;
-    return lines;
-  }
-
-  private void remark(Loss loss) {
-    if (remarked.add(loss.field())) {
-      source.doubt(loss.remark());
-    }
-  }
-
-  /**
-   * Counts the last line for each stored row into {@code replacing} and {@code erasures}.
-   *
-   * @return for each of those rows, the fields at risk in which it has a value
-   */
-  private Map<String, Set<String>> compare(
-      List<Line> lines, Predicate<String> isLeftOut, NamedFields replacing, Erasures erasures) {
-    var last = new LinkedHashMap<String, Line>();
-    lines.stream().filter(Line::isWholeRow).forEach(line -> last.put(line.id(), line));
-    List<String> ids = List.copyOf(last.keySet());
+  /** By id, the fields that some line leaves out and in which the stored row has a value. */
+  private Map<String, Set<String>> valuesAtRisk(List<Line> lines) {
+    List<String> ids = lines.stream().filter(Line::isWholeRow).map(Line::id).distinct().toList();
+    Predicate<String> isLeftOut = field -> lines.stream().anyMatch(line -> line.leavesOut(field));
     var stored = new HashMap<String, Set<String>>();
     if (!ids.isEmpty()) {
-      replaced()
-          .forEach(
-              collection ->
-                  findValues(collection, ids, fieldsAtRisk(collection, isLeftOut), stored));
-    }
-    for (Line line : last.values()) {
-      Set<String> values = stored.get(line.id());
-      if (values != null) {
-        replacing.add(line);
-        erasures.add(line, values);
-      }
+      replaced().forEach(each -> findValues(each, ids, fieldsAtRisk(each, isLeftOut), stored));
     }
     return stored;
   }

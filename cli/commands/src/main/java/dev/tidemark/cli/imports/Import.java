@@ -2,6 +2,7 @@ package dev.tidemark.cli.imports;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.Field;
 import java.util.List;
 import java.util.UUID;
@@ -12,14 +13,19 @@ import org.jspecify.annotations.Nullable;
 /** Saves a source's rows into a collection, and keeps count of what is saved. */
 public final class Import {
   private final TidemarkClient client;
+  private final String collection;
   private final int batchRows;
+  private final int parallel;
   private final Batches batches;
   private final UnknownIds unknownIds;
   private @Nullable ErasureCheck streamCheck;
+  private List<String> ownFields = List.of();
 
   public Import(TidemarkClient client, String collection, int batchRows, int parallel) {
     this.client = client;
+    this.collection = collection;
     this.batchRows = batchRows;
+    this.parallel = parallel;
     unknownIds = new UnknownIds(client, collection);
     batches =
         new Batches(
@@ -38,11 +44,17 @@ public final class Import {
     streamCheck = source.isStream() ? check : null;
   }
 
-  /** Has a stream's rows checked as they come, even if it has every field that exists so far. */
-  public void watchStream(String collection, RowSource source) {
+  /** Other feeds may join a stream, so its rows are checked even in a collection that it made. */
+  public void created(String made, RowSource source, List<Field> fields) {
     if (source.isStream()) {
-      streamCheck = new ErasureCheck(client, collection, source, batchRows);
+      streamCheck = new ErasureCheck(client, made, source, batchRows);
+    } else {
+      ownFields = namesOf(fields);
     }
+  }
+
+  private static List<String> namesOf(List<Field> fields) {
+    return fields.stream().map(Field::name).toList();
   }
 
   /** For a dry run: goes on from {@link RowSource#fit} to the end of a stream. */
@@ -58,12 +70,18 @@ public final class Import {
 
   /** At a bad row, saves all the rows before it and then throws. */
   public void run(RowSource source, CollectionSpec spec, Function<Field, CollectionSpec> addField) {
+    var unnamed = new UnnamedFields(source, ownFields, (parallel + 2) * batchRows);
+    // A publish carries over what other feeds write meanwhile, so a draft takes rows whole.
+    boolean isDraft = DraftName.isDraft(collection);
     Consumer<Line> save =
         line -> {
           if (source.patches()) {
             unknownIds.add(line);
           }
-          batches.add(line);
+          if (!isDraft && batches.isBetweenBatches() && !source.keepsOtherFields()) {
+            unnamed.use(namesOf(client.admin().status(collection).fields()));
+          }
+          batches.add(isDraft ? line : unnamed.keptBy(line));
         };
     Runnable flush =
         () -> {

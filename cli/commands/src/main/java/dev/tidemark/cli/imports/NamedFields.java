@@ -15,12 +15,8 @@ final class NamedFields {
     }
   }
 
-  long rowsNaming(String field) {
-    long[] count = naming.get(field);
-    return count == null ? 0 : count[0];
-  }
-
   boolean isLeftOut(String field) {
-    return rowsNaming(field) < rows;
+    long[] count = naming.get(field);
+    return (count == null ? 0 : count[0]) < rows;
   }
 }

@@ -114,6 +114,10 @@ public final class ReadOptions {
   /** The fields whose values the rows may erase without having a column for them. */
   public List<String> cleared = List.of();
 
+  boolean clears(String field) {
+    return cleared.contains(field) || cleared.contains("*");
+  }
+
   public void declare(List<Field> fields) {
     declared = fields.stream().map(Field::name).collect(Collectors.toSet());
   }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** Counts the rows that replace an earlier row of the same input, at eight bytes for each row. */
@@ -38,6 +40,17 @@ final class RepeatedIds {
     return cutShort
         || Arrays.stream(others.hashes, 0, others.rows)
             .allMatch(hash -> Arrays.binarySearch(hashes, 0, rows, hash) >= 0);
+  }
+
+  /** Tells which ids may have been added more than once. Past its limit, any may. */
+  Predicate<String> repeats() {
+    Arrays.sort(hashes, 0, rows);
+    long[] twice =
+        IntStream.range(1, rows)
+            .filter(i -> hashes[i] == hashes[i - 1])
+            .mapToLong(i -> hashes[i])
+            .toArray();
+    return cutShort ? _ -> true : id -> Arrays.binarySearch(twice, hash(id)) >= 0;
   }
 
   Optional<String> doubt() {

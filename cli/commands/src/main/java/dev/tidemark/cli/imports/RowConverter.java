@@ -152,7 +152,7 @@ final class RowConverter {
     }
     var unfilled = new LinkedHashSet<>(fields.keySet());
     unfilled.removeAll(filledByWholeRows);
-    options.cleared.forEach(unfilled::remove);
+    unfilled.removeIf(options::clears);
     if (hasWholeRows && !unfilled.isEmpty()) {
       doubts.accept("No column fills " + unfilled + ". A row replaces the whole earlier row.");
     }

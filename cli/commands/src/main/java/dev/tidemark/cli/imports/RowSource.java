@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class RowSource implements Closeable {
   private @Nullable Inference survey;
   private @Nullable CheckedLines checked;
   private NamedFields named = new NamedFields();
+  private Predicate<String> mayRepeat = _ -> true;
   private boolean isNew;
 
   /** How much of the heap a file's checked lines may take. */
@@ -166,6 +168,7 @@ public final class RowSource implements Closeable {
     RowConverter converter = converter(spec);
     var lines = new CheckedLines(spec, keptBytes);
     named = new NamedFields();
+    var ids = new RepeatedIds();
     long rows =
         look(
             "Checking",
@@ -173,6 +176,7 @@ public final class RowSource implements Closeable {
               Line line = converter.convert(raw);
               lines.add(line);
               named.add(line);
+              ids.add(line.id());
             });
     if (rows == 0) {
       throw new ImportException("the input has no rows");
@@ -181,6 +185,7 @@ public final class RowSource implements Closeable {
     if (!isNew) {
       converter.doubtCurrencies();
     }
+    mayRepeat = ids.repeats();
     checked = pipe == null ? lines : null;
     return new Checked(spec.fields(), rows, lines.jsonBytes());
   }
@@ -209,11 +214,12 @@ public final class RowSource implements Closeable {
 
   /** Whether a flag lets rows erase the field by leaving it out. */
   boolean clears(String field) {
-    return options.cleared.contains(field);
+    return options.clears(field);
   }
 
-  void doubt(String remark) {
-    doubts.accept(remark);
+  /** Whether a file that has been checked may have several lines with this id. */
+  boolean mayRepeat(String id) {
+    return mayRepeat.test(id);
   }
 
   /** Hands over the rows of a file, or the first rows of a stream, and uses none up. */
@@ -232,6 +238,10 @@ public final class RowSource implements Closeable {
       progress.update(pass, at + 1, (at + 1.0) / lines.size());
     }
     return lines != null;
+  }
+
+  boolean keepsOtherFields() {
+    return options.keepsOtherFields();
   }
 
   /** Whether its lines change fields of rows that exist. */
