@@ -20,9 +20,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** All the clients of a run. Searches go on throughout, and writes and operations in rounds. */
+/**
+ * All the clients of a run. Searches stop only for the audits, and writes and operations go in
+ * rounds.
+ */
 public final class Clients implements AutoCloseable {
   /** Past both deadlines, so that the history shows by how much one was missed. */
   private static final Duration GIVE_UP = Duration.ofSeconds(200);
@@ -45,7 +49,9 @@ public final class Clients implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<CompletableFuture<?>> round = new ArrayList<>();
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
+  private final AtomicInteger visits = new AtomicInteger();
   private List<String> nodes = List.of();
+  private volatile boolean auditing;
   private volatile boolean writing;
   private volatile boolean closed;
 
@@ -167,9 +173,33 @@ public final class Clients implements AutoCloseable {
             // The earlier collections are the hotter ones.
             Shelf shelf = shelves.get(own.ints(2, 0, shelves.size()).min().orElseThrow());
             SplittableRandom visitor = own.split();
-            run(() -> reader.visit(shelf, visitor));
+            run(() -> visit(shelf, visitor));
           }
         });
+  }
+
+  private void visit(Shelf shelf, SplittableRandom visitor) {
+    visits.incrementAndGet();
+    try {
+      if (!auditing) {
+        reader.visit(shelf, visitor);
+      }
+    } finally {
+      visits.decrementAndGet();
+    }
+  }
+
+  /**
+   * No search of an audit may be refused, so the visits end first. On a busy machine they can be
+   * more than an engine serves, and a node is then right to refuse any search.
+   */
+  private void audit() {
+    auditing = true;
+    while (visits.get() > 0) {
+      Clock.sleep(Duration.ofMillis(20));
+    }
+    shelves.forEach(reader::audit);
+    auditing = false;
   }
 
   /**
@@ -216,7 +246,7 @@ public final class Clients implements AutoCloseable {
     writing = false;
     boolean settled = awaitRound(deadline) && awaitRest(deadline);
     if (settled) {
-      shelves.forEach(reader::audit);
+      audit();
       stewards.forEach(Steward::look);
       publisher.view();
       watcher.nodes();

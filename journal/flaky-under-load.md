@@ -1,0 +1,27 @@
+# Four failures that showed only on a busy machine
+
+Each failed once, and passed when it was run again. Rerunning under general load showed nothing. What worked was to guess which one thread or process had been starved, and to pin only that one to a core with 25 to 40 busy loops.
+
+## A paused node read its requests
+
+`RecreatedCollectionTest` paused a node, sent it 12 writes, and found only 9 in its sockets. Linux gives SIGSTOP to one thread, and the others run until that one gets a core. A starved echo server in Java answered after `kill -s STOP` had returned in 22 of 100 tries. With the node's first thread starved, the test found 0 of 12.
+
+`LocalProcess.pause` now returns once `/proc` shows every thread stopped. That also makes each copy of a paused process's disk a consistent one.
+
+## The gate seemed to let a replaced member back in
+
+A script replaced a member, saved a write, put the other two disks back, and started the old member. Once the gate opened. In that run the old member stayed alive and the new one did not, which is the reverse of every other run.
+
+Our first guess was that the new member had failed to start, but the gate holds then too. The script did not look at `replace-member`'s exit code. That command gave the coordinators one second to answer, which included its own JVM's first use of the network. With the command starved, it said that no coordinator answers, and the run ended as the failed one had: the gate open, the old member alive and the new one dead. No member had been replaced, so the script had rolled back every disk that held the write. The failed run's process logs were not kept, so the match of these signs is all the evidence.
+
+An operator's command now waits 5 s for a member. It is that much slower when one is silent.
+
+## A forced group had no leader
+
+`CoordinatorGroupTest` ran the same command with `--force`, and also dropped its exit code. A group that was never forced has no leader, which is what the test saw for a minute. Its logs were not kept, so this is inferred. The test now requires the command to succeed.
+
+## A settled cluster refused chaos's audit
+
+The history showed 60 searches a second on a DuckDB collection, with a median of 1.7 to 3.3 s for 100 s on end, with faults and without. The nodes refused up to half as `overloaded`, as they should, and three were the audit's. Chaos offers its load however slowly that is served, so the rule asserted a speed.
+
+The visits now end before an audit, and go on after it. Any refusal of an audit is still a breach, `overloaded` too, so a node that leaked its places would be caught. To excuse that code would have hidden such a leak.
