@@ -2,6 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.RowFields;
 import dev.tidemark.model.Field;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,5 +54,17 @@ final class DerivedRow implements RowFields {
   /** Whether the value at an index of the {@link #shape} is on the heap. */
   boolean holds(int index) {
     return !(values[index] instanceof Unchanged);
+  }
+
+  /** The places that a patch has set or removed. */
+  BitSet changedPlaces() {
+    var changed = new BitSet();
+    for (byte field : source == null ? shape : source.shape()) {
+      changed.set(RowFields.placeOf(field));
+    }
+    for (int at = 0; at < shape.length; at++) {
+      changed.set(RowFields.placeOf(shape[at]), holds(at));
+    }
+    return changed;
   }
 }

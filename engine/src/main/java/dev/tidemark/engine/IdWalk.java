@@ -1,10 +1,12 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.RowFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits the ids that some <em>leading</em> pieces have in one shard, in order, each with all its
@@ -26,8 +28,15 @@ final class IdWalk {
    * One row of the present id.
    *
    * @param leads whether its piece is a leading one
+   * @param layered its values, if it stands for what the {@link Layers} have made of that row
    */
-  record Entry(PieceRows rows, int row, long seal, RowMark mark, boolean leads) {
+  record Entry(
+      PieceRows rows,
+      int row,
+      long seal,
+      RowMark mark,
+      boolean leads,
+      @Nullable RowFields layered) {
     /**
      * Oldest first. The outcome of an id has the seal of its last write, and follows that write.
      * Where two outcomes say the same, the one in the later segment counts.
@@ -35,8 +44,18 @@ final class IdWalk {
     static final Comparator<Entry> ORDER =
         Comparator.comparingLong(Entry::seal)
             .thenComparing(entry -> !entry.mark.isEdit())
-            .thenComparing(entry -> entry.isSettled() && !PatchedRows.owns(entry.rows))
+            .thenComparing(entry -> entry.isSettled() && !entry.isBuiltHere())
+            .thenComparing(entry -> entry.layered != null)
             .thenComparingLong(entry -> entry.rows.piece().id());
+
+    Entry with(Layers.Outcome outcome) {
+      return new Entry(rows, row, outcome.seal(), outcome.mark(), false, outcome.fields());
+    }
+
+    /** Whether this node has worked it out from stored entries. */
+    boolean isBuiltHere() {
+      return layered != null || PatchedRows.owns(rows);
+    }
 
     boolean isSettled() {
       return mark.isSettled();
@@ -191,7 +210,7 @@ final class IdWalk {
   }
 
   private static Entry entry(PieceRows rows, int row, boolean leads) {
-    return new Entry(rows, row, rows.seal(row), rows.table().mark(row), leads);
+    return new Entry(rows, row, rows.seal(row), rows.table().mark(row), leads, null);
   }
 
   /** One piece's rows of the shard, at the first that has not been visited. */

@@ -15,21 +15,19 @@ public final class LayerSizes {
 
   /** An upsert is none, since it may make a whole row. */
   public static boolean isColumnPatch(Row line) {
-    return line.edit().patch()
-        && !line.edit().upsert()
-        && ColumnPatches.covers(namedBy(line).stream());
+    return !line.edit().upsert() && namesOnlyColumns(line);
+  }
+
+  /** Whether it acts as a column patch on a row that exists. */
+  static boolean namesOnlyColumns(Row line) {
+    return line.edit().patch() && ColumnPatches.covers(namedBy(line).stream());
   }
 
   /** The most that a column patch adds to a copy's layers. */
   public static long of(Row patch) {
     long bytes = ColumnPatches.rowBytes(patch.values().fields().size());
     for (Field field : namedBy(patch)) {
-      List<?> values =
-          switch (patch.values().get(field.name())) {
-            case null -> List.of();
-            case List<?> items -> items;
-            case Object one -> List.of(one);
-          };
+      List<?> values = RowFields.itemsOf(patch.values().get(field.name()));
       long textBytes = 0;
       if (field.type() == FieldType.KEYWORD || field.type() == FieldType.DATE) {
         for (Object value : values) {

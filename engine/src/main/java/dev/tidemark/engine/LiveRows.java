@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which rows of some pieces are live. A row is <em>hidden</em> unless it is what all the writes of
- * its id come to, which without edits is the latest. It is <em>live</em> if it is neither hidden
- * nor a delete. Only a piece's own shards count.
+ * its id come to under its {@link Layers}. Without edits that is the latest. It is <em>live</em> if
+ * it is neither hidden nor a delete. Only a piece's own shards count.
  *
  * <p>It is immutable and needs none of the objects that it describes, so it outlasts them.
  */
@@ -26,8 +26,14 @@ public final class LiveRows {
   private final Map<Long, Marks> marks;
   private final long newestSeal;
   private final List<PatchedSegment> patched;
+  private final @Nullable Layers layers;
 
-  private LiveRows(Map<Long, Marks> marks, long newestSeal, List<PatchedSegment> patched) {
+  private LiveRows(
+      Map<Long, Marks> marks,
+      long newestSeal,
+      List<PatchedSegment> patched,
+      @Nullable Layers layers) {
+    this.layers = layers;
     this.marks = marks;
     this.newestSeal = newestSeal;
     this.patched = patched;
@@ -52,9 +58,11 @@ public final class LiveRows {
     boolean usable =
         previous != null
             && previous.newestSeal <= newestSeal
+            && (previous.layers == null
+                || (patcher != null && previous.layers.suit(patcher.spec())))
             && previous.patched.stream().allMatch(segment -> segment.suits(patcher));
     LiveRows known =
-        usable ? Objects.requireNonNull(previous) : new LiveRows(Map.of(), 0, List.of());
+        usable ? Objects.requireNonNull(previous) : new LiveRows(Map.of(), 0, List.of(), null);
 
     Map<Long, Draft> drafts = HashMap.newHashMap(pieces.size());
     var leading = new ArrayList<PieceRows>();
@@ -65,7 +73,8 @@ public final class LiveRows {
       drafts.put(rows.piece().id(), new Draft(rows, kept ? old : null));
       (kept ? others : leading).add(rows);
     }
-    var patches = new PatchedRows(patcher, drafts);
+    var patches = new PatchedRows(patcher, known.layers, drafts);
+    leading.forEach(patches::startAfresh);
     var own = new ArrayList<PieceRows>();
     ShardSet adrift = ShardSet.EMPTY;
     for (PatchedSegment segment : known.patched) {
@@ -87,7 +96,8 @@ public final class LiveRows {
     List<PatchedSegment> patched = patches.finish();
     Map<Long, Marks> marks = HashMap.newHashMap(drafts.size());
     drafts.forEach((id, draft) -> marks.put(id, draft.finish()));
-    return new LiveRows(marks, newestSeal, patched);
+    Layers layers = patches.finishLayers(id -> Objects.requireNonNull(marks.get(id)).hidden());
+    return new LiveRows(marks, newestSeal, patched, layers);
   }
 
   /** The rows of a segment that are not live, which the caller must not change. */
@@ -137,6 +147,18 @@ public final class LiveRows {
     return patched;
   }
 
+  /** What column patches have made of the live rows, or null if nothing. */
+  public @Nullable Layers layers() {
+    return layers;
+  }
+
+  /** The pieces of {@link #patched} and {@link #layers}, which a {@link PatchStore} has. */
+  public List<Piece> built() {
+    var built = new ArrayList<Piece>(layers == null ? List.of() : layers.pieces());
+    patched.forEach(segment -> built.add(segment.piece()));
+    return built;
+  }
+
   private static IdWalk walk(int shard, List<PieceRows> leading, List<PieceRows> others) {
     leaveOutLonePieces(shard, leading, others);
     if (others.isEmpty()) {
@@ -173,14 +195,14 @@ public final class LiveRows {
                 && ranges.stream().filter(IdRange.of(rows, shard)::meets).limit(2).count() == 1);
   }
 
-  @SuppressWarnings("ReferenceEquality") // The outcome is one of the entries.
+  @SuppressWarnings("ReferenceEquality") // The outcome is in the piece of one of the entries.
   private static void hideAllButOutcome(IdWalk walk, Map<Long, Draft> drafts, PatchedRows patches) {
     List<Entry> entries = walk.entries();
     Entry outcome = patches.outcomeOf(walk);
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
       Objects.requireNonNull(drafts.get(entry.rows().piece().id()))
-          .setHidden(walk.shard(), entry.row(), entry != outcome);
+          .setHidden(walk.shard(), entry.row(), outcome == null || entry.rows() != outcome.rows());
     }
   }
 }

@@ -9,7 +9,6 @@ import dev.tidemark.engine.Step.Bound;
 import dev.tidemark.model.Field;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * a line costs what it names, however large the row is.
  */
 final class OpenRow {
+  /** No value's JSON is longer than this for each byte that it takes in a segment. */
+  private static final int MOST_JSON_PER_BYTE = 16;
+
   /** One field's value, which is read when it is first needed. */
   private static final class Cell {
     final RowFields row;
     final byte shape;
     private @Nullable Object value;
     private @Nullable List<byte[]> sorted;
-    private final Map<Bound, Long> lengths = new EnumMap<>(Bound.class);
+    private long printedLength;
+    private long shortestLength;
 
     Cell(RowFields row, byte shape) {
       this.row = row;
@@ -51,22 +54,27 @@ final class OpenRow {
 
     List<byte[]> sorted() {
       if (sorted == null) {
-        List<?> items = value() instanceof List<?> list ? list : List.of(value());
+        List<?> items = RowFields.itemsOf(value());
         sorted = items.stream().map(SortableBytes::of).sorted(Arrays::compareUnsigned).toList();
       }
       return sorted;
     }
 
-    /** With its name, a colon and a comma. */
+    /** With its name in quotes, a colon and a comma. No name needs escaping. */
     long length(Bound bound) {
-      return lengths.computeIfAbsent(
-          bound, _ -> measure(name(), bound) + measure(value(), bound) + 2);
+      if (bound == Bound.PRINTED) {
+        printedLength = printedLength == 0 ? measure(value(), bound) : printedLength;
+      } else {
+        shortestLength = shortestLength == 0 ? measure(value(), bound) : shortestLength;
+      }
+      return name().length() + 4 + (bound == Bound.PRINTED ? printedLength : shortestLength);
     }
   }
 
   private final @Nullable RowFields stored;
   private final Map<String, Cell> cells;
   private List<Field> fields;
+  private long storedBytes = -1;
 
   private OpenRow(RowFields row, @Nullable RowFields stored) {
     this.stored = stored;
@@ -120,7 +128,23 @@ final class OpenRow {
       growth += cell.length(bound) - lengthOf(cell.name(), bound);
     }
     growth -= line.edit().removed().stream().mapToLong(field -> lengthOf(field, bound)).sum();
-    return growth > 0 && length(line.id(), bound) + growth > Limits.MAX_ROW_BYTES;
+    return growth > 0
+        && mostLength(bound) + growth > Limits.MAX_ROW_BYTES
+        && length(line.id(), bound) + growth > Limits.MAX_ROW_BYTES;
+  }
+
+  /** At least its length. It reads no stored value, since one vector costs a hundred patches. */
+  @SuppressWarnings("ReferenceEquality") // A cell names the row that it came with.
+  private long mostLength(Bound bound) {
+    if (!(stored instanceof MeasuredFields measured)) {
+      return Limits.MAX_ROW_BYTES;
+    }
+    storedBytes = storedBytes < 0 ? measured.rawBytes() : storedBytes;
+    long length = MOST_JSON_PER_BYTE * (Limits.MAX_ID_BYTES + storedBytes);
+    for (Cell cell : cells.values()) {
+      length += cell.row == stored ? 2 * Limits.MAX_NAME_CHARS : cell.length(bound);
+    }
+    return length;
   }
 
   private long length(String id, Bound bound) {

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Holds the segments that a slice builds from patches. Its owner keeps them open for as long as a
- * slice that lists them in {@link LiveRows#patched} is searched or built on.
+ * Holds the segments and layers that a slice builds from patches. Its owner keeps them open for as
+ * long as a slice that lists them in {@link LiveRows#built} is searched or built on.
  */
 public interface PatchStore {
   /** Opens a piece's objects, which are given in the order of its content's. */

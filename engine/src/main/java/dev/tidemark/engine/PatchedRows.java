@@ -5,25 +5,26 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.engine.Marks.Draft;
 import dev.tidemark.model.BuildRules;
-import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out edits while a slice is opened. A patched row is in no stored segment until a
- * compaction settles it, so the node builds it into a small segment of its own, and searches know
- * nothing of patches. Each is built once: those segments pass from slice to slice, where their rows
- * count as settled ones, and are hidden like any others.
+ * compaction settles it. If only its columns have changed, they go into the {@link Layers}.
+ * Otherwise the node builds the whole row into a small segment of its own. Each is built once:
+ * those segments pass from slice to slice, where their rows count as settled ones, and are hidden
+ * and patched like any others.
  */
 final class PatchedRows {
   /** This many segments of about one size are joined. */
@@ -32,10 +33,8 @@ final class PatchedRows {
   /** The heap that one build may take, which bounds that of a large patch. */
   private static final long BUILD_HEAP = Math.min(BuildHeap.SHARE, 48 << 20);
 
-  /** Below any stored segment's, so that a stored row that says the same is the one that counts. */
-  private static final AtomicLong IDS = new AtomicLong(Long.MIN_VALUE);
-
   private final @Nullable Patcher patcher;
+  private final @Nullable Layers earlier;
   private final Map<Long, Draft> drafts;
   private final List<PatchedSegment> segments = new ArrayList<>();
   private final List<SealedRow> waiting = new ArrayList<>();
@@ -47,9 +46,11 @@ final class PatchedRows {
   private final Set<Long> unsound = new HashSet<>();
   private final BuildHeap heap = new BuildHeap(BUILD_HEAP);
   private @Nullable RowParser parser;
+  private @Nullable LayeredRows layered;
 
   /** {@code drafts} are those of the slice's pieces. It adds those of its own segments. */
-  PatchedRows(@Nullable Patcher patcher, Map<Long, Draft> drafts) {
+  PatchedRows(@Nullable Patcher patcher, @Nullable Layers earlier, Map<Long, Draft> drafts) {
+    this.earlier = earlier;
     this.patcher = patcher;
     this.drafts = drafts;
   }
@@ -78,9 +79,19 @@ final class PatchedRows {
     return adrift;
   }
 
-  /** The entry that is the outcome of the walk's present id, if any is. */
+  /** Leaves out an earlier slice's layers over a piece, all of whose ids are to be visited. */
+  void startAfresh(PieceRows rows) {
+    if (earlier != null) {
+      layered().editor().forget(rows.piece().id());
+    }
+  }
+
+  /** The entry whose row is searched for the walk's present id, if any is. */
   @Nullable Entry outcomeOf(IdWalk walk) {
     List<Entry> entries = walk.entries();
+    if (!segments.isEmpty() && entries.stream().anyMatch(this::isGivenUp)) {
+      entries = entries.stream().filter(entry -> !isGivenUp(entry)).toList();
+    }
     // Patched rows with no stored write up to their own have lost their history to a delete.
     int from = 0;
     while (from < entries.size() && owns(entries.get(from).rows())) {
@@ -90,32 +101,83 @@ final class PatchedRows {
       return null;
     }
     entries = from == 0 ? entries : entries.subList(from, entries.size());
-    if (entries.size() > 1 && entries.stream().anyMatch(PatchedRows::agesARevision)) {
-      entries = entries.stream().filter(entry -> !owns(entry.rows())).toList();
-    }
     long anchor = entries.getFirst().rows().piece().id();
-    Entry outcome = entries.getLast();
-    if (!RowHistory.lastDecides(entries)) {
-      var history = new RowHistory(entries, parser());
-      RowFields fields = history.stored() == null ? history.fields() : null;
-      if (fields != null) {
-        long seal = outcome.seal();
-        waitingAnchors.add(anchor);
-        add(
-            new SealedRow(
-                walk.shard(), walk.id(), seal, fields, history.settled(0), SealedRow.NOTHING));
-      }
-      outcome = history.stored();
-    }
+    Entry outcome =
+        RowHistory.lastDecides(entries) && !entries.getLast().isBuiltHere()
+            ? entries.getLast()
+            : carryOut(walk, entries, anchor);
     if (outcome != null && owns(outcome.rows())) {
       foundAnchors.add(anchor);
     }
     return outcome;
   }
 
-  /** A compaction can change what revision a row inherits, so such a row is worked out afresh. */
-  private static boolean agesARevision(Entry entry) {
-    return entry.isSettled() && entry.mark().epoch() > 0 && (entry.leads() || owns(entry.rows()));
+  /** A patched row that has been hidden is never shown again, since its anchor may be forgotten. */
+  private boolean isGivenUp(Entry entry) {
+    return owns(entry.rows())
+        && Objects.requireNonNull(drafts.get(entry.rows().piece().id())).isHidden(entry.row());
+  }
+
+  private @Nullable Entry carryOut(IdWalk walk, List<Entry> stored, long anchor) {
+    List<Entry> entries = earlier == null ? stored : layered().withOutcome(stored);
+    long seal = entries.getLast().seal();
+    RowHistory history = historyOf(entries);
+    Entry base = history.base();
+    if (base != null) {
+      if (earlier != null || history.stored() == null || history.hasPatches()) {
+        layered().put(base, seal, history);
+      }
+      return base;
+    }
+    RowFields fields = history.fields();
+    if (fields != null) {
+      waitingAnchors.add(anchor);
+      add(
+          new SealedRow(
+              walk.shard(), walk.id(), seal, fields, history.settled(0), SealedRow.NOTHING));
+    }
+    return null;
+  }
+
+  /**
+   * It starts from what this node has worked out before, unless a compaction has outdated that. One
+   * can change what revision a row inherits. It can also take in a row's patches of text and leave
+   * those of its columns, for which the planner keeps no room for a whole row ({@code LayersTest}).
+   */
+  private RowHistory historyOf(List<Entry> entries) {
+    boolean ages = false;
+    boolean rebuilt = false;
+    boolean compacted = false;
+    for (Entry entry : entries) {
+      ages |=
+          entry.isSettled() && entry.mark().epoch() > 0 && (entry.leads() || entry.isBuiltHere());
+      rebuilt |= owns(entry.rows());
+      compacted |= entry.leads() && !entry.mark().isEdit() && !entry.isBuiltHere();
+    }
+    if (ages || (rebuilt && compacted)) {
+      var afresh =
+          new RowHistory(entries.stream().filter(it -> !it.isBuiltHere()).toList(), parser());
+      if (ages || afresh.base() != null) {
+        return afresh;
+      }
+    }
+    return new RowHistory(entries, parser());
+  }
+
+  private LayeredRows layered() {
+    if (layered == null) {
+      layered = new LayeredRows(Objects.requireNonNull(patcher).edit(earlier));
+    }
+    return layered;
+  }
+
+  /** The layers of the new slice, if it has any. To be called last. */
+  @Nullable Layers finishLayers(LongFunction<BitSet> hidden) {
+    if (earlier == null && layered == null) {
+      return null;
+    }
+    List<PieceRows> all = drafts.values().stream().map(draft -> draft.rows).toList();
+    return layered().editor().finish(all, hidden);
   }
 
   /** The segments of the new slice. */
@@ -174,10 +236,17 @@ final class PatchedRows {
     if (draft.count() < rows.table().size()) {
       waitingAnchors.addAll(segment.anchors());
     }
+    Layers.Editor layers = layered().editor();
+    layers.show(rows);
     for (int shard : rows.piece().shards().stream().toArray()) {
       for (int row = rows.table().start(shard); row < rows.table().start(shard + 1); row++) {
         if (!draft.isHidden(row)) {
-          add(rows.read(shard, row, rows.table().id(row), parser()));
+          byte[] id = rows.table().id(row);
+          add(
+              layers.find(rows, row)
+                      instanceof Layers.Outcome(long seal, RowMark mark, RowFields now)
+                  ? new SealedRow(shard, id, seal, now, mark, SealedRow.NOTHING)
+                  : rows.read(shard, row, id, parser()));
         }
       }
     }
@@ -197,10 +266,9 @@ final class PatchedRows {
     BuiltSegment built =
         heap.inTurn(() -> new SegmentBuilder(opener.engine(), rules).build(waiting, true));
 
-    long id = IDS.incrementAndGet();
-    var name = new FileName(opener.spec().id(), 0, "patched" + (id - Long.MIN_VALUE));
-    Piece piece =
-        Piece.whole(new Segment(id, 0, Segment.Origin.COMPACT, built.at(name.toString(), 0)));
+    long id = PatchedSegment.newId();
+    String name = PatchedSegment.fileOf(opener.spec(), id);
+    Piece piece = Piece.whole(new Segment(id, 0, Segment.Origin.COMPACT, built.at(name, 0)));
     var segment =
         new PatchedSegment(
             opener.open(piece, built.objects()),

@@ -34,6 +34,11 @@ final class RowHistory {
   /** The row, once a line has read or made it. Without either there is none. */
   private @Nullable OpenRow open;
 
+  /** The stored row that this one is, but for column patches. */
+  private @Nullable Entry base;
+
+  private boolean hasPatches;
+
   /** {@code entries} are all the rows of one id, in order. */
   RowHistory(List<Entry> entries, RowParser parser) {
     this.parser = parser;
@@ -106,6 +111,16 @@ final class RowHistory {
     return stored;
   }
 
+  /** The stored row from which the outcome differs at most by column patches, if there is one. */
+  @Nullable Entry base() {
+    return base;
+  }
+
+  /** Whether any patch has had its turn since that row, even one that was ignored. */
+  boolean hasPatches() {
+    return hasPatches;
+  }
+
   /** The row's values, or null if it does not exist. */
   @Nullable RowFields fields() {
     if (stored != null) {
@@ -134,10 +149,11 @@ final class RowHistory {
 
   /** Returns false if the write is ignored. */
   boolean carryOut(Write write) {
+    Step step = write.step();
+    hasPatches |= step != null && step.bound() != Step.Bound.NONE;
     if (revision.stops(write.mark())) {
       return false;
     }
-    Step step = write.step();
     Entry entry = write.stored();
     if (step != null) {
       if (!carryOut(step)) {
@@ -145,6 +161,8 @@ final class RowHistory {
       }
     } else {
       stored = entry == null || entry.isDelete() ? null : entry;
+      base = stored;
+      hasPatches = false;
       open = null;
     }
     revision.follow(write.mark(), exists());
@@ -170,11 +188,13 @@ final class RowHistory {
     if (!edit.patch()) {
       open = line.delete() ? null : OpenRow.ofLine(line.values());
     }
+    base = LayerSizes.namesOnlyColumns(line) ? base : null;
     stored = null;
     return true;
   }
 
   private static RowFields fieldsOf(Entry entry, RowParser parser) {
-    return entry.rows().table().fields(entry.row(), parser);
+    RowFields layered = entry.layered();
+    return layered != null ? layered : entry.rows().table().fields(entry.row(), parser);
   }
 }

@@ -284,6 +284,21 @@ public final class SegmentBuilder {
     };
   }
 
+  /** Only the rows object of a segment, for a node's own use. It says nothing of their sizes. */
+  BuiltSegment withoutIndexes(List<SealedRow> rows) {
+    RowCounts counts = RowCounts.of(rows);
+    return new BuiltSegment(
+        counts.shards(),
+        rows.size(),
+        counts.deletes(),
+        counts.edits(),
+        false,
+        List.of(),
+        0,
+        engine.writeRows(spec, rows),
+        List.of());
+  }
+
   /** One segment of rows that are in order. */
   BuiltSegment build(List<SealedRow> rows, boolean urgent) {
     return build(rows, urgent, null);

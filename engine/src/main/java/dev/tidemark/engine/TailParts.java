@@ -158,10 +158,8 @@ public final class TailParts {
           entries.subList(
               TailEntries.countThrough(entries, part.first - 1),
               TailEntries.countThrough(entries, part.last));
-      var rules = new BuildRules(part.spec, 0, Long.MAX_VALUE, Long.MAX_VALUE);
       BuiltSegment segment =
-          new SegmentBuilder(engine, rules)
-              .build(TailRows.of(engine, part.spec, TailEntry.cutTo(shards, its)), true);
+          build(engine, part.spec, TailRows.of(engine, part.spec, TailEntry.cutTo(shards, its)));
       long id = IDS.incrementAndGet();
       var name = new FileName(part.spec.id(), 0, "tail" + (id - FIRST_ID));
       Piece piece =
@@ -171,6 +169,15 @@ public final class TailParts {
       built.add(new Part(part.first, part.last, part.bytes, part.edits, part.spec, piece));
     }
     return new TailParts(built);
+  }
+
+  /** No search reads a part of nothing but steps and deletes, so it needs no indexes. */
+  private static BuiltSegment build(Engine engine, CollectionSpec spec, List<SealedRow> rows) {
+    var builder =
+        new SegmentBuilder(engine, new BuildRules(spec, 0, Long.MAX_VALUE, Long.MAX_VALUE));
+    return rows.stream().allMatch(SealedRow::isDelete)
+        ? builder.withoutIndexes(rows)
+        : builder.build(rows, true);
   }
 
   /** Of parts that have been built. */

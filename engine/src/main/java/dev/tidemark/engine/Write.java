@@ -37,13 +37,19 @@ record Write(long seal, RowMark mark, @Nullable Entry stored, @Nullable Step ste
     while (from > 0 && !entries.get(from).isSettled()) {
       from--;
     }
+    long settled =
+        !entries.isEmpty() && entries.get(from).isSettled() ? entries.get(from).seal() : -1;
     var heads = new PriorityQueue<>(Head.ORDER);
     for (int place = from; place < entries.size(); place++) {
       Entry entry = entries.get(place);
       if (entry.mark().kind() == RowMark.Kind.STEPS) {
-        heads.add(
-            Head.of(
-                place, Step.read(entry.rows().table().stepsInPlace(entry.row()), entry.seal())));
+        Iterator<Step> steps =
+            Step.read(entry.rows().table().stepsInPlace(entry.row()), entry.seal());
+        Head head = Head.of(place, steps);
+        while (head.write.seal <= settled && steps.hasNext()) {
+          head = Head.of(place, steps);
+        }
+        heads.add(head);
       } else {
         var write = new Write(entry.seal(), entry.mark(), entry, null);
         heads.add(new Head(write, place, Collections.emptyIterator()));

@@ -141,7 +141,12 @@ class AgainstModelTest {
 
   private List<Segment> seal() {
     int size = 1 + random.nextInt(random.nextBoolean() ? 3 : batchRows);
-    List<Row> batch = edits && random.nextInt(3) > 0 ? samples.edits(size) : samples.batch(size);
+    List<Row> batch =
+        switch (edits ? random.nextInt(4) : 0) {
+          case 0 -> samples.batch(size);
+          case 1 -> samples.columnPatches(size, true);
+          default -> samples.edits(size);
+        };
     model.apply(batch);
     return shelf.seal(batch);
   }

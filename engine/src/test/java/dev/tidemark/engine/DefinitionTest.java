@@ -80,7 +80,7 @@ class DefinitionTest extends ShelfTest {
   @Test
   void patchedRowsAreIndexedByTheirVersionsAnalyzer() {
     shelf.seal(rows("{'id':'a','title':'oak chairs'}"));
-    shelf.seal(rows("{'id':'a','_patch':true,'rev':1}"));
+    shelf.seal(rows("{'id':'a','_patch':true,'notes':'new'}"));
     Slice before = shelf.slice();
     shelf.want("title", new IndexSettings.Text("english"));
 

@@ -77,6 +77,21 @@ class FormatSamplesTest extends ShelfTest {
   }
 
   @Test
+  void itsColumnsArePatchedWhereTheyAre() throws IOException {
+    shelf.seal(
+        rows("{'id':'lamp','_patch':true,'price':999,'brand':['Zed','Ash'],'in_stock':null}"));
+    SearchRequest all = FIRST_PAGE.toBuilder().limit(10).build();
+    Slice slice = shelf.slice();
+    SearchResponse patched = shelf.search(slice, all);
+
+    shelf.compact(_ -> true, ShardSet.all(4), true);
+
+    assertThat(slice.liveRows().patched()).isEmpty();
+    assertThat(patched.hits().getFirst().row().toString()).contains("\"price\":999.0");
+    assertThat(patched).isEqualTo(shelf.search(shelf.slice(), all));
+  }
+
+  @Test
   void aCursorIsRead() {
     SearchResponse merged = shelf.search(shelf.slice(), FIRST_PAGE);
     assertThat(merged.facets().get("in_stock"))

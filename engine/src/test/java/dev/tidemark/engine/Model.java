@@ -57,6 +57,10 @@ final class Model {
     }
   }
 
+  List<Row> rows() {
+    return rows.values().stream().map(row -> row.with(Edit.NONE)).toList();
+  }
+
   Answer search(SearchRequest request) {
     List<Row> matches = rows.values().stream().filter(row -> matches(row, request)).toList();
     Comparator<Row> order = (_, _) -> 0;

@@ -29,9 +29,9 @@ class PatchWorkTest extends EditingTest {
   @Test
   void rowsThatShareLongKeywordsAreBuiltOnce() {
     write(lines(20_000, "'brand':'" + "x".repeat(1_000) + "'"));
-    write(lines(20_000, "'_patch':true,'price':2"));
+    write(lines(20_000, "'_patch':true,'title':'oak'"));
     Slice slice = sliceBuildingAtMost(20_000, null);
-    write("{'id':'7','_patch':true,'price':3}");
+    write("{'id':'7','_patch':true,'title':'elm'}");
     slice = sliceBuildingAtMost(1_000, slice);
     assertThat(shelf.search(slice, SearchRequest.builder().build()).total()).isEqualTo(20_000);
   }

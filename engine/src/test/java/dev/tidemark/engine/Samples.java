@@ -14,6 +14,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,46 @@ final class Samples {
   /** As {@link #batch}, with patches, revisions and conditions among the lines. */
   List<Row> edits(int size) {
     return batch(size).stream().map(this::edit).toList();
+  }
+
+  /**
+   * Patches of columns alone. Many bring a value that no row had.
+   *
+   * @param arrays whether any has several values in a field
+   */
+  List<Row> columnPatches(int size, boolean arrays) {
+    return Stream.generate(() -> columnPatch(arrays)).limit(size).toList();
+  }
+
+  private Row columnPatch(boolean arrays) {
+    var values = new LinkedHashMap<String, Object>();
+    var removed = new ArrayList<String>();
+    for (String field : COLUMNS) {
+      switch (random.nextInt(12)) {
+        case 0 -> removed.add(field);
+        case 1, 2 -> values.put(field, newValue(field));
+        case 3, 4 ->
+            values.put(
+                field,
+                arrays && !field.equals("in_stock") ? oneOrMany(() -> value(field)) : value(field));
+        default -> {}
+      }
+    }
+    long revision =
+        random.nextInt(6) == 0 ? random.nextLong(++revisions / ids + 3) : Edit.NO_REVISION;
+    List<Filter> condition = random.nextInt(8) == 0 ? List.of(filter()) : List.of();
+    return parser.storedLine(
+        parser.row(id(), values).with(new Edit(true, removed, revision, condition)).line());
+  }
+
+  private Object newValue(String field) {
+    return switch (field) {
+      case "brand" -> pick(WORDS) + " " + random.nextInt(300);
+      case "price" -> random.nextInt(-3_000, 3_000) / 1_000.0;
+      case "rev" -> random.nextLong(-2_000, 2_000);
+      case "added" -> DateValue.ofMicros(random.nextLong(1L << 51));
+      default -> value(field);
+    };
   }
 
   private Row edit(Row row) {

@@ -8,6 +8,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.LayerPieces;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -19,11 +20,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -197,6 +200,48 @@ final class Shelf implements AutoCloseable {
   SearchResponse search(Slice slice, SearchRequest request) {
     Query query = Query.compile(spec(), request);
     return query.answer(1, 1, round -> List.of(slice.search(round, round.shards(), noDeadline())));
+  }
+
+  /** As a pinned cursor reads a slice of some pieces: so many at once, each with its layers. */
+  SearchResponse searchInParts(Slice slice, List<Piece> its, int atOnce, SearchRequest request) {
+    List<Piece> built = slice.liveRows().built();
+    Map<Long, BitSet> dead = slice.liveRows().allDead();
+    List<Searchable> parts =
+        Stream.concat(its.stream(), built.stream().filter(piece -> !LayerPieces.is(piece)))
+            .gather(Gatherers.windowFixed(atOnce))
+            .map(some -> Stream.concat(some.stream(), layersOver(some, built)).toList())
+            .map(
+                some ->
+                    engine.part(
+                        spec(),
+                        spec().allShards(),
+                        some,
+                        this::open,
+                        id -> dead.getOrDefault(id, new BitSet())))
+            .toList();
+    return Query.compile(spec(), request).answer(1, 1, round -> sum(round, parts));
+  }
+
+  private static Stream<Piece> layersOver(List<Piece> some, List<Piece> built) {
+    List<Long> ids = some.stream().map(Piece::id).toList();
+    return built.stream()
+        .filter(LayerPieces::is)
+        .filter(layers -> LayerPieces.isShared(layers) || ids.contains(LayerPieces.over(layers)));
+  }
+
+  private static List<Partial> sum(Query query, List<Searchable> parts) {
+    var queries = new Queries(query.spec(), List.of(query));
+    return parts.stream()
+        .map(
+            part ->
+                queries.search(
+                    part,
+                    query.shards(),
+                    Shelf::noDeadline,
+                    HeapAllowance.unlimited(),
+                    IdleCores.NONE))
+        .reduce(queries::add)
+        .orElseThrow();
   }
 
   static long noDeadline() {

@@ -105,10 +105,16 @@ class SmallHeapTest {
           openOffHeap(shelf, folder);
         }
         case OPEN_PATCHES_OF_LARGE_TEXTS -> {
+          shelf.rules =
+              shelf.rules.withSpec(
+                  shelf
+                      .spec()
+                      .withField(
+                          Field.of("note", FieldType.TEXT), new IndexSettings.Text("standard")));
           for (int row = 0; row < 4; row++) {
             write(shelf, row, row + 1, _ -> "'codes':'" + partNumbers(1_000_000) + "'");
           }
-          write(shelf, 0, 4, _ -> "'_patch':true,'price':2");
+          write(shelf, 0, 4, _ -> "'_patch':true,'note':'new'");
           moveOffHeap(shelf);
           IntStream.range(0, 2).parallel().forEach(_ -> openOffHeap(shelf, folder));
         }

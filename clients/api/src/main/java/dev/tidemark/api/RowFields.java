@@ -33,4 +33,9 @@ public interface RowFields {
   static int placeOf(byte ofShape) {
     return ofShape & (ARRAY - 1);
   }
+
+  /** What {@link #at} gave, as a list of no values, one or several. */
+  static List<?> itemsOf(@Nullable Object value) {
+    return value instanceof List<?> items ? items : value == null ? List.of() : List.of(value);
+  }
 }

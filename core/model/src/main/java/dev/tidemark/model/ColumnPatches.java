@@ -11,14 +11,14 @@ import java.util.stream.Stream;
  * whatever the row holds and whatever patched it before.
  */
 public final class ColumnPatches {
-  /** A row's number and its place in a layer's lists, with every number at its widest. */
-  private static final int CELL_BYTES = 22;
+  /** A row's place in a layer's lists, and their headers if it is the first there. */
+  private static final int CELL_BYTES = 48;
 
-  /** The same for each value, beside its own bytes. */
+  /** A value's place in those lists, beside its own bytes. */
   private static final int VALUE_BYTES = 20;
 
   /** The number of a row's last write, and its revision. */
-  private static final int STATE_BYTES = 16;
+  private static final int STATE_BYTES = 20;
 
   private ColumnPatches() {}
 
@@ -30,7 +30,7 @@ public final class ColumnPatches {
 
   /** What any column patch may add to the layers, in a collection of so many fields. */
   public static long rowBytes(int fields) {
-    return CELL_BYTES + VALUE_BYTES + STATE_BYTES + (long) fields;
+    return CELL_BYTES + STATE_BYTES + (long) fields;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some matching rows of one segment, in order, with their scores. Each stage of a search takes a
@@ -17,6 +18,16 @@ final class Block {
   final int[] scratch = new int[CAPACITY];
 
   int size;
+
+  private SparseRows.@Nullable Found found;
+
+  /** Scratch space for {@link SparseRows#among}. */
+  SparseRows.Found found() {
+    if (found == null) {
+      found = new SparseRows.Found();
+    }
+    return found;
+  }
 
   boolean isFull() {
     return size == CAPACITY;
@@ -60,6 +71,16 @@ final class Block {
       int live = dead.get(rows[i]) ? 0 : 1;
       move(i, kept);
       kept += live;
+    }
+    size = kept;
+  }
+
+  /** Keeps the rows that have 1 in {@code verdicts}, and drops those that have 0. */
+  void keep(int[] verdicts) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      move(i, kept);
+      kept += verdicts[i];
     }
     size = kept;
   }

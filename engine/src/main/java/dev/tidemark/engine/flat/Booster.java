@@ -20,7 +20,7 @@ final class Booster {
   private final double weight;
   private final int[] ordinals = new int[SLOTS];
   private final float[] factors = new float[SLOTS];
-  private @Nullable Column column;
+  private @Nullable ColumnReader column;
 
   private Booster(Query query, Boost boost) {
     place = RowsObject.placeOf(query.spec(), boost.field());
@@ -34,12 +34,12 @@ final class Booster {
   }
 
   void enter(RowsObject rows) {
-    column = rows.column(place);
+    column = rows.reader(place);
     Arrays.fill(ordinals, -1);
   }
 
   /** That of the present segment. */
-  Column column() {
+  ColumnReader column() {
     return Objects.requireNonNull(column);
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects one field's values of each row, and writes them as a {@link Column}. */
 final class ColumnWriter {
   /** Numbers each distinct value in the order that they arrive. */
-  private final Distinct arrivals = new Distinct();
+  private final Distinct arrivals;
 
   private final BytesRefBuilder value = new BytesRefBuilder();
   private final int rows;
@@ -34,6 +34,7 @@ final class ColumnWriter {
   private final int[] sorted;
 
   ColumnWriter(Origins all, int place) {
+    arrivals = new Distinct();
     rows = all.size();
     firsts = new int[rows + 1];
     ordinals = new int[rows];
@@ -55,6 +56,28 @@ final class ColumnWriter {
       multi |= size - firsts[row] > 1;
     }
     sorted = arrivals.sorted();
+    renumber();
+  }
+
+  /** For values that have been numbered already. It takes over the arrays. */
+  ColumnWriter(Distinct arrivals, int[] firsts, int[] all) {
+    this.arrivals = arrivals;
+    this.firsts = firsts;
+    rows = firsts.length - 1;
+    ordinals = all;
+    size = firsts[rows];
+    for (int row = 0; row < rows; row++) {
+      multi |= firsts[row + 1] - firsts[row] > 1;
+    }
+    sorted = arrivals.sorted();
+    renumber();
+  }
+
+  int[] arrivalsInOrder() {
+    return sorted.clone();
+  }
+
+  private void renumber() {
     var ordinalOf = new int[sorted.length];
     for (int i = 0; i < sorted.length; i++) {
       ordinalOf[sorted[i]] = i + 1;

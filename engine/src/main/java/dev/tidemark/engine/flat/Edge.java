@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.Ordering;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A position in the order of hits, such as the cursor, for comparing one segment's rows with. */
 final class Edge {
@@ -43,15 +44,23 @@ final class Edge {
     return ranks[0];
   }
 
+  byte @Nullable [] value(int key) {
+    return parts.values().get(key);
+  }
+
   /** Whether this position comes before that of a row with that first rank. */
   boolean precedes(int row, int firstRank, float score) {
     if (firstRank != ranks[0]) {
       return firstRank > ranks[0];
     }
-    for (int k = 1; k < keys.length; k++) {
-      int rank = keys[k].rank(row, score);
-      if (rank != ranks[k]) {
-        return rank > ranks[k];
+    for (int k = 0; k < keys.length; k++) {
+      int rank = k == 0 ? firstRank : keys[k].rank(row, score);
+      int order =
+          rank == ranks[k]
+              ? keys[k].compareAtRank(row, rank, value(k))
+              : Integer.compare(rank, ranks[k]);
+      if (order != 0) {
+        return order > 0;
       }
     }
     return allGreater(row, row) || (!noneGreater(row, row) && precedesId(row));

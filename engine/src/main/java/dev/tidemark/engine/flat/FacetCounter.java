@@ -44,7 +44,7 @@ final class FacetCounter {
 
   /** A row counts once for each of its distinct values. */
   void count(RowsObject rows, Block block) {
-    Column column = rows.column(field);
+    ColumnReader column = rows.reader(field);
     byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
     column.distinctOrdinals(block, ordinals);
     seen = ArrayUtil.grow(seen, seenCount + ordinals.length);
@@ -63,7 +63,7 @@ final class FacetCounter {
    * the others, and takes those from the counts that the column has of all.
    */
   void countAll(PassingRows matches, Block block) {
-    Column column = matches.rows.column(field);
+    ColumnReader column = matches.rows.reader(field);
     byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
     seen = ArrayUtil.growNoCopy(seen, column.distinct() + 1);
     boolean most = matches.count() > column.rows() / 2;
@@ -75,20 +75,46 @@ final class FacetCounter {
       }
       tally(column, RowSource.of(read), block);
     }
-    int next = 0;
-    for (int ordinal = 0, start = 0; ordinal <= column.distinct(); ordinal++) {
-      if (most) {
-        int end = column.start(ordinal + 1);
-        byOrdinal[ordinal] = end - start - byOrdinal[ordinal];
-        start = end;
+    if (most) {
+      tallyReplaced(column, block);
+      for (int part = 0; part < column.parts(); part++) {
+        takeFromAll(column.part(part));
       }
+    }
+    int next = 0;
+    for (int ordinal = 0, last = column.distinct(); ordinal <= last; ordinal++) {
       seen[next] = ordinal;
       next += -byOrdinal[ordinal] >>> 31;
     }
     seenCount = next;
   }
 
-  private void tally(Column column, RowSource source, Block block) {
+  /** Turns the counts of a part's rows that do not count into those of its other rows. */
+  private void takeFromAll(ColumnPart part) {
+    Column column = part.column();
+    byOrdinal[part.offset() + Column.MISSING] = 0;
+    for (int ordinal = 1, start = column.start(1); ordinal <= column.distinct(); ordinal++) {
+      int end = column.start(ordinal + 1);
+      byOrdinal[part.offset() + ordinal] = end - start - byOrdinal[part.offset() + ordinal];
+      start = end;
+    }
+  }
+
+  /** Counts the values that layers have replaced. Only of arrays do the rows have to be read. */
+  private void tallyReplaced(ColumnReader column, Block block) {
+    for (int part = 1; part < column.parts(); part++) {
+      Layer.Cells cells = column.cells(part);
+      if (column.isMulti()) {
+        tally(column.beneath(part), cells.rows().all(), block);
+      } else {
+        for (int at = 0; at < cells.rows().size(); at++) {
+          byOrdinal[cells.replaced().get(at)]++;
+        }
+      }
+    }
+  }
+
+  private void tally(ColumnReader column, RowSource source, Block block) {
     for (int row = 0; row < column.rows(); block.size = 0) {
       row = source.fill(block, row, column.rows());
       column.distinctOrdinals(block, ordinals);
@@ -103,17 +129,19 @@ final class FacetCounter {
     if (seenCount == 0) {
       return;
     }
-    Strings values = rows.column(field).values();
+    ColumnReader column = rows.reader(field);
     char[] numbers = numbersOf(rows);
     long fresh = 0;
     for (int i = 0; i < seenCount; i++) {
       int ordinal = seen[i];
-      int number = numbers == null ? SharedOrdinals.UNSHARED : numbers[ordinal];
+      int number =
+          numbers == null || ordinal >= numbers.length ? SharedOrdinals.UNSHARED : numbers[ordinal];
       if (number != SharedOrdinals.UNSHARED) {
         fresh += (byNumber[number] - 1) >>> 63;
         byNumber[number] += byOrdinal[ordinal];
       } else if (ordinal != Column.MISSING) {
-        add(values, ordinal - 1, byOrdinal[ordinal]);
+        ColumnPart part = column.part(column.partOf(ordinal));
+        add(part.column().values(), ordinal - part.offset() - 1, byOrdinal[ordinal]);
       }
       byOrdinal[ordinal] = 0;
     }
@@ -133,7 +161,7 @@ final class FacetCounter {
   }
 
   private char @Nullable [] numbersOf(RowsObject rows) {
-    char[] numbers = shared == null ? null : shared.numbersOf(rows);
+    char[] numbers = shared == null ? null : shared.numbersOf(rows.withoutLayers());
     if (shared != null && numbers != null && byNumber.length == 0) {
       if (seenCount < shared.values().size() / NUMBERS_PER_LOOKUP) {
         return null;

@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the {@link PostingList}s of a query's words in one field of one segment.
  *
- * @param values a keyword's column. Its index lists values, each of which has rows of its own.
+ * @param values a part of a keyword's column. Its index lists values, each of which has rows of its
+ *     own.
  * @param recount null unless the index has format 2
  */
 record FieldPostings(
     TextIndex index,
-    @Nullable Column values,
+    @Nullable ColumnPart values,
     LengthNorms norms,
     @Nullable Recount recount,
     Scratch scratch) {
@@ -126,10 +127,10 @@ record FieldPostings(
             : new MarkedPostings(rowsWith(joined, values), null, norms));
   }
 
-  private RowSet rowsWith(RowSet some, Column column) {
-    RowSet rows = scratch.emptySet(column.rows());
+  private RowSet rowsWith(RowSet some, ColumnPart part) {
+    RowSet rows = scratch.emptySet(part.segmentRows());
     for (int value = some.next(0); value != RowSource.END; value = some.next(value + 1)) {
-      rows.addAll(column.rowsOf(value + 1), scratch.block);
+      rows.addAll(part.rowsOf(value + 1), scratch.block);
     }
     return rows;
   }
@@ -143,7 +144,7 @@ record FieldPostings(
         .get()
         .forEach(
             value -> {
-              int size = values.start(value + 2) - values.start(value + 1);
+              int size = values.column().start(value + 2) - values.column().start(value + 1);
               found.accept(streamed(size, () -> RowSource.scoredAlike(values.rowsOf(value + 1))));
             });
   }

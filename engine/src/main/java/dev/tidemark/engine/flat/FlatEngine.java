@@ -17,6 +17,7 @@ import dev.tidemark.engine.Slice;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.LayerPieces;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -187,7 +188,12 @@ public final class FlatEngine implements Engine {
       @Nullable Slice previous,
       PatchStore patched) {
     return new FlatSlice(
-        new FlatPatcher(this, spec, patched), cache, shards, pieces, objects, (FlatSlice) previous);
+        new FlatPatcher(this, spec, shards, patched),
+        cache,
+        shards,
+        pieces,
+        objects,
+        (FlatSlice) previous);
   }
 
   @Override
@@ -204,12 +210,13 @@ public final class FlatEngine implements Engine {
       LongFunction<BitSet> dead) {
     List<OpenSegment> segments =
         pieces.stream()
-            .filter(piece -> !piece.isSummary())
+            .filter(piece -> !piece.isSummary() && !LayerPieces.is(piece))
             .map(piece -> OpenSegment.of(spec, piece, objects, null))
             .toList();
     var vocabulary =
         new Vocabulary(
             Segments.summaryOf(pieces, objects), SharedTerms.NONE, spec.synonyms(), cache, null);
-    return new Segments(shards, vocabulary, SharedFacets.NONE, segments, dead);
+    return new Segments(
+        shards, vocabulary, SharedFacets.NONE, FlatLayers.over(segments, pieces, objects), dead);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An open object. Its readers own nothing but views of its bytes.
  *
- * @param index null for rows, which can be read only once their collection is known
+ * @param index null for layers, and for rows, which can be read only once their collection is known
  * @param summary null for anything else
  * @param arena the mapping that it owns, if any
  */
@@ -25,6 +25,9 @@ record FlatObject(
   static FlatObject of(StoredObject object, ByteBuffer bytes, @Nullable Arena arena) {
     if (TermCounts.isAtStartOf(bytes)) {
       return new FlatObject(object, bytes, null, new TermCounts(bytes), arena);
+    }
+    if (LayersObject.isAtStartOf(bytes)) {
+      return new FlatObject(object, bytes, null, null, arena);
     }
     if (RowsHeader.isAtStartOf(bytes)) {
       RowsHeader.read(bytes);

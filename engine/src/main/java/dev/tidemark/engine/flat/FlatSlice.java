@@ -62,6 +62,9 @@ final class FlatSlice implements Slice {
     List<PieceRows> rows = segments.stream().map(OpenSegment::rows).toList();
     live = LiveRows.of(rows, previous == null ? null : previous.live, patcher);
     live.patched().forEach(segment -> segments.add((OpenSegment) segment.opened()));
+    if (live.layers() instanceof FlatLayers layers) {
+      segments.replaceAll(layers::over);
+    }
     all = new Segments(shards, vocabulary, facets, segments, live::dead);
   }
 

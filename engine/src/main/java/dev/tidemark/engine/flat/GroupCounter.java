@@ -3,6 +3,7 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.engine.Groups;
 import dev.tidemark.engine.HeapAllowance;
 import java.util.BitSet;
+import java.util.Objects;
 
 /** Notes each match's group by ordinal, and looks up each one that occurred once a segment. */
 final class GroupCounter {
@@ -18,9 +19,9 @@ final class GroupCounter {
   }
 
   void count(RowsObject rows, Block block) {
-    Column column = rows.column(field);
+    ColumnReader column = rows.reader(field);
     for (int i = 0; i < block.size; i++) {
-      int ordinal = column.ordinal(block.rows[i]);
+      int ordinal = column.lowest(block.rows[i]);
       if (ordinal == Column.MISSING) {
         groups.addRowWithoutValue();
       } else {
@@ -34,7 +35,7 @@ final class GroupCounter {
     for (int at = seen.nextSetBit(0);
         at >= 0 && !groups.isPastLimit();
         at = seen.nextSetBit(at + 1)) {
-      if (groups.add(rows.column(field).values().get(at - 1))) {
+      if (groups.add(Objects.requireNonNull(rows.reader(field).value(at)))) {
         heap.take(Groups.VALUE_BYTES);
       }
     }

@@ -7,7 +7,6 @@ import dev.tidemark.engine.Query;
 import dev.tidemark.engine.flat.SearchedFields.Searched;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.StoredObject;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,13 +20,18 @@ final class KeywordWords {
   /** Larger values are indexed one segment at a time, where a search may take much heap. */
   private static final int SMALL_BYTES = 32 << 10;
 
-  /** {@code only} is null for an index of all the values. */
-  private record Key(StoredObject rows, int place, @Nullable BitSet only) {}
+  /**
+   * Names an index in the cache.
+   *
+   * @param values stands for them: a rows object, or a layer's {@link Layer.Cells#identity}
+   * @param only null for an index of all the values
+   */
+  private record Key(Object values, int place, @Nullable BitSet only) {}
 
   /** The values of a column that live rows have, from 0, and their length. */
   private record Live(BitSet values, long bytes) {}
 
-  private record LiveKey(Object slice, int segment, int place) {}
+  private record LiveKey(Object slice, int segment, int place, int offset) {}
 
   private final Segments slice;
   private final SearchCache cache;
@@ -58,7 +62,10 @@ final class KeywordWords {
     long stored = 0;
     for (Searched searched : keywords) {
       for (OpenSegment segment : segments) {
-        stored += segment.rows.column(searched.place()).values().totalLength();
+        ColumnReader column = segment.rows.reader(searched.place());
+        for (int part = 0; part < column.parts(); part++) {
+          stored += column.part(part).column().values().totalLength();
+        }
       }
     }
     if (stored <= limit) {
@@ -68,7 +75,10 @@ final class KeywordWords {
     long bytes = 0;
     for (Searched searched : keywords) {
       for (int at = 0; at < segments.size() && bytes <= limit; at++) {
-        bytes += liveIn(at, searched.place()).bytes;
+        ColumnReader column = segments.get(at).rows.reader(searched.place());
+        for (int part = 0; part < column.parts(); part++) {
+          bytes += liveIn(at, searched.place(), column.part(part)).bytes;
+        }
       }
       if (bytes > limit) {
         throw Checks.bad(
@@ -80,24 +90,22 @@ final class KeywordWords {
     }
   }
 
-  private Live liveIn(int at, int place) {
-    var key = new LiveKey(slice.identity, at, place);
+  private Live liveIn(int at, int place, ColumnPart part) {
+    var key = new LiveKey(slice.identity, at, place, part.offset());
     Live known = cache.find(key, Live.class);
     if (known != null) {
       return known;
     }
     heap.requireUnlimited();
     OpenSegment segment = slice.segments().get(at);
-    Column column = segment.rows.column(place);
+    Column column = part.column();
     BitSet dead = slice.deadIn(at);
     var values = new BitSet();
     ShardSet shards = segment.piece.shards();
-    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
-      int end = segment.rows.start(shard + 1);
-      for (int row = dead.nextClearBit(segment.rows.start(shard));
-          row < end;
-          row = dead.nextClearBit(row + 1)) {
-        for (int i = column.first(row), last = i + column.count(row); i < last; i++) {
+    for (int index = 0; index < column.rows(); index++) {
+      int row = part.rowOf(index);
+      if (!dead.get(row) && shards.contains(segment.rows.shard(row)) && part.isCurrent(row)) {
+        for (int i = column.first(index), last = i + column.count(index); i < last; i++) {
           values.set(column.ordinalAt(i) - 1);
         }
       }
@@ -107,14 +115,17 @@ final class KeywordWords {
     return live;
   }
 
-  /** An index of a keyword's values, whose row 0 is ordinal 1. It may lack those of dead rows. */
-  TextIndex of(OpenSegment segment, int place) {
-    Column column = segment.rows.column(place);
+  /** An index of a part's values, whose row 0 is ordinal 1. It may lack those of dead rows. */
+  TextIndex of(OpenSegment segment, int place, ColumnPart part) {
+    Column column = part.column();
     boolean small = column.values().totalLength() <= SMALL_BYTES;
     Integer at = small ? null : crowded.get(segment);
+    Layer.Cells cells = part.cells();
     var key =
         new Key(
-            segment.piece.content().rows(), place, at == null ? null : liveIn(at, place).values);
+            cells == null ? segment.piece.content().rows() : cells.identity(),
+            place,
+            at == null ? null : liveIn(at, place, part).values);
     TextIndex known = cache.find(key, TextIndex.class);
     if (known != null) {
       return known;

@@ -5,6 +5,7 @@ import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.Patcher;
 import dev.tidemark.engine.PieceRows;
+import dev.tidemark.engine.TailParts;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -76,6 +77,24 @@ final class OpenSegment implements Patcher.Opened {
     analyzers = names.toString().intern();
   }
 
+  private OpenSegment(OpenSegment stored, List<Layer> layers) {
+    rows = stored.rows.under(layers);
+    piece = stored.piece;
+    texts = stored.texts;
+    analyzers = stored.analyzers;
+    indexed = stored.indexed;
+    defined = stored.defined;
+    whole = stored.whole;
+    indexes = stored.indexes;
+    objects = stored.objects;
+    pieceRows = stored.pieceRows;
+  }
+
+  /** As {@link RowsObject#under}. */
+  OpenSegment under(List<Layer> layers) {
+    return new OpenSegment(this, layers);
+  }
+
   /** {@code earlier} is the same segment in an earlier slice, whose checks need no repeating. */
   static OpenSegment of(
       CollectionSpec spec,
@@ -91,6 +110,9 @@ final class OpenSegment implements Patcher.Opened {
     var rows = new RowsObject(spec, objects.getFirst().bytes());
     rows.checkAgainst(piece.content());
     var indexes = new ArrayList<IndexObject>();
+    if (TailParts.is(piece) && piece.content().indexes().isEmpty()) {
+      return new OpenSegment(spec, piece, rows, indexes, objects);
+    }
     IndexLabel.allOf(spec, rows.fieldCount(), piece.content())
         .forEach(
             (index, label) -> {

@@ -12,17 +12,25 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
   void offerBest(Block block) {
     SortKey key = top.firstKey();
     if (booster != null && key.isScore()) {
-      byBoost(booster);
+      for (int part = 0; part < booster.column().parts(); part++) {
+        byBoost(booster, booster.column().part(part));
+      }
       return;
     }
-    int floor = Math.max(top.floor(), matches.bestRank(key));
+    ValueOrder stored = key.orderOf(key.column().stored);
+    int floor = Math.max(top.floor(), matches.bestRank(stored));
     if (top.isFull()
         && top.wantsRank(floor)
-        && key.rowsBetween(floor, top.ceiling()) > matches.count()) {
+        && stored.rowsBetween(floor, top.ceiling()) > matches.count()) {
       // The cheapest laptop comes after most of a shop, so it is quicker to look at all laptops.
       offerAll(block);
-    } else {
-      byValue(key, floor);
+      return;
+    }
+    byValue(key, key.column().part(0), stored, floor);
+    for (int number = 1; number < key.column().parts(); number++) {
+      ColumnPart layer = key.column().part(number);
+      ValueOrder order = key.orderOf(layer.column());
+      byValue(key, layer, order, Math.max(top.floorIn(order), matches.bestRank(order)));
     }
   }
 
@@ -40,51 +48,56 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
     }
   }
 
-  private void byValue(SortKey key, int floor) {
-    Column column = key.column();
-    for (int step = key.firstStep(floor); step <= column.distinct(); step++) {
-      int ordinal = key.ordinalAt(step);
-      if (!offerRowsOf(column, ordinal, key.ofOrdinal(ordinal), key.isDescending())) {
+  private void byValue(SortKey key, ColumnPart part, ValueOrder order, int floor) {
+    for (int step = order.firstStep(floor); step <= part.column().distinct(); step++) {
+      int ordinal = order.ordinalAt(step);
+      int rank = key.ofPlace(part.storedPlace(ordinal));
+      if (!top.wantsOrdinal(part.offset() + ordinal, rank)) {
         return;
       }
+      offerRowsOf(part, ordinal, rank, key.isDescending());
     }
   }
 
   /** A factor rises or falls with its value. A missing value counts as 0, wherever that lies. */
-  private void byBoost(Booster boost) {
-    Column column = boost.column();
-    for (int step = 0; step < column.distinct(); step++) {
-      int ordinal = boost.rises() ? column.distinct() - step : step + 1;
-      if (!offerRowsOf(column, ordinal, SortKey.ofScore(boost.factorOf(ordinal)), true)) {
-        break;
-      }
+  private void byBoost(Booster boost, ColumnPart part) {
+    int distinct = part.column().distinct();
+    int step = 0;
+    while (step < distinct
+        && offerBoosted(boost, part, boost.rises() ? distinct - step : step + 1)) {
+      step++;
     }
-    offerRowsOf(column, Column.MISSING, SortKey.ofScore(boost.factorOf(Column.MISSING)), true);
+    offerBoosted(boost, part, Column.MISSING);
   }
 
-  /**
-   * False if no row of this rank or a later one can be a hit.
-   *
-   * @param byHighest whether a row of several values is ranked by its highest, or its lowest
-   */
-  private boolean offerRowsOf(Column column, int ordinal, int rank, boolean byHighest) {
-    if (!top.wantsRank(rank)) {
-      return false;
+  /** False if no row with this factor or a lower one can be a hit. */
+  private boolean offerBoosted(Booster boost, ColumnPart part, int ordinal) {
+    int rank = SortKey.ofScore(boost.factorOf(part.offset() + ordinal));
+    boolean wanted = top.wantsRank(rank);
+    if (wanted) {
+      offerRowsOf(part, ordinal, rank, true);
     }
+    return wanted;
+  }
+
+  /** A row of several values is ranked {@code byHighest} of them, or else by its lowest. */
+  private void offerRowsOf(ColumnPart part, int ordinal, int rank, boolean byHighest) {
+    Column column = part.column();
     RowsObject rows = matches.rows;
     for (int at = column.start(ordinal), end = column.start(ordinal + 1); at < end; ) {
-      int row = column.listed(at++);
+      int index = column.listed(at++);
+      int row = part.rowOf(index);
       if (matches.has(row)
+          && part.isCurrent(row)
           && (!column.isMulti()
-              || ordinal == (byHighest ? column.highest(row) : column.ordinal(row)))
+              || ordinal == (byHighest ? column.highest(index) : column.ordinal(index)))
           && !top.offer(row, rank, scoreOf(row))
           && top.hasOneKey()) {
         // The rest of this shard's rows with that value have higher ids, and would lose too.
         int nextShard = rows.start(rows.shard(row) + 1);
-        at = nextShard == rows.size() ? end : column.placeOf(nextShard, at, end);
+        at = nextShard == rows.size() ? end : column.placeOf(part.countBefore(nextShard), at, end);
       }
     }
-    return true;
   }
 
   private void offerAll(Block block) {

@@ -75,9 +75,13 @@ final class PassingRows {
     return plain.isEmpty() && joined.isEmpty();
   }
 
-  /** None of them has a better rank than this. */
-  int bestRank(SortKey key) {
-    return plain.stream().mapToInt(it -> it.bestRank(key)).max().orElse(Integer.MIN_VALUE);
+  /** As {@link ColumnFilter#bestRank}. */
+  int bestRank(ValueOrder order) {
+    int best = Integer.MIN_VALUE;
+    for (ColumnFilter filter : plain) {
+      best = Math.max(best, filter.bestRank(order));
+    }
+    return best;
   }
 
   boolean has(int row) {

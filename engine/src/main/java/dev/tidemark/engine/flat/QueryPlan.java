@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a query asks of the segments that have one combination of analyzers, and how it grades a row
@@ -148,7 +147,7 @@ final class QueryPlan {
    */
   List<Clause> open(OpenSegment segment, SearchContext context, FieldPostings.Scratch scratch) {
     scratch.release();
-    @Nullable FieldPostings[] indexes = new FieldPostings[fields.size()];
+    var indexes = new FieldPostings[fields.size()][];
     for (int field = 0; field < indexes.length; field++) {
       indexes[field] = open(fields.get(field), segment, context, scratch);
     }
@@ -160,8 +159,7 @@ final class QueryPlan {
           var postings = new ArrayList<Postings>();
           var guesses = new ArrayList<Postings>();
           for (InField each : ways) {
-            FieldPostings field = indexes[each.field];
-            if (field != null) {
+            for (FieldPostings field : indexes[each.field]) {
               open(
                   each,
                   field,
@@ -176,19 +174,32 @@ final class QueryPlan {
     return opened;
   }
 
-  private @Nullable FieldPostings open(
+  /**
+   * One for each part of a keyword's column, and none for a text that the segment is older than.
+   */
+  private FieldPostings[] open(
       Searched searched,
       OpenSegment segment,
       SearchContext context,
       FieldPostings.Scratch scratch) {
-    TextIndex index = context.wordsOf(segment, searched.field(), searched.place());
-    if (index == null) {
-      return null;
-    }
-    Column values =
-        searched.field().type() == FieldType.KEYWORD ? segment.rows.column(searched.place()) : null;
     LengthNorms norms = table.norms(searched.field().name());
-    return new FieldPostings(index, values, norms, context.recountOf(segment, index), scratch);
+    if (searched.field().type() == FieldType.TEXT) {
+      TextIndex index = segment.textOf(searched.field());
+      return index == null
+          ? new FieldPostings[0]
+          : new FieldPostings[] {
+            new FieldPostings(index, null, norms, context.recountOf(segment, index), scratch)
+          };
+    }
+    ColumnReader values = segment.rows.reader(searched.place());
+    var byPart = new FieldPostings[values.parts()];
+    for (int number = 0; number < byPart.length; number++) {
+      ColumnPart part = values.part(number);
+      TextIndex index = context.wordsOf(segment, searched.place(), part);
+      byPart[number] =
+          new FieldPostings(index, part, norms, context.recountOf(segment, index), scratch);
+    }
+    return byPart;
   }
 
   private void open(InField each, FieldPostings field, Consumer<Postings> found) {
@@ -212,12 +223,13 @@ final class QueryPlan {
   }
 
   /** Has the words wait for their terms together. An index without guides is too small to gain. */
-  private void prefetch(@Nullable FieldPostings[] indexes, boolean beyond, Prefetch batch) {
+  private void prefetch(FieldPostings[][] indexes, boolean beyond, Prefetch batch) {
     for (List<InField> ways : clauses.values()) {
       for (InField each : ways) {
-        FieldPostings field = indexes[each.field];
-        if (field != null && field.index().prefixLists() != null) {
-          each.wanted.terms().getFirst().prefetch(field.index(), beyond, batch);
+        for (FieldPostings field : indexes[each.field]) {
+          if (field.index().prefixLists() != null) {
+            each.wanted.terms().getFirst().prefetch(field.index(), beyond, batch);
+          }
         }
       }
     }

@@ -1,52 +1,88 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.Range;
+import java.util.Arrays;
 
-/** Finds one field's range by ordinal, and looks up two values in each segment. */
+/** Finds one field's range by ordinal, and looks up two values in each part of a column. */
 final class RangeFinder {
   private final int field;
   private Range range = Range.EMPTY;
-  private int lowest = Integer.MAX_VALUE;
-  private int highest = Column.MISSING;
+
+  /** By part of the present segment's column: its own ordinals at the two ends so far. */
+  private int[] lowest = {};
+
+  private int[] highest = {};
 
   RangeFinder(int field) {
     this.field = field;
   }
 
   void add(RowsObject rows, Block block) {
-    Column column = rows.column(field);
+    ColumnReader column = enter(rows);
     int[] ordinals = column.ordinals(block);
     boolean multi = column.isMulti();
+    int storedEnd = column.stored.distinct();
+    int low = lowest[0];
+    int high = highest[0];
     for (int i = 0; i < block.size; i++) {
-      lowest = Math.min(lowest, ordinals[i] == Column.MISSING ? Integer.MAX_VALUE : ordinals[i]);
-      highest = Math.max(highest, multi ? column.highest(block.rows[i]) : ordinals[i]);
+      int top = multi ? column.highest(block.rows[i]) : ordinals[i];
+      if (top <= storedEnd) {
+        low = Math.min(low, top == Column.MISSING ? Integer.MAX_VALUE : ordinals[i]);
+        high = Math.max(high, top);
+      } else {
+        int part = column.partOf(top);
+        lowest[part] = Math.min(lowest[part], ordinals[i] - column.part(part).offset());
+        highest[part] = Math.max(highest[part], top - column.part(part).offset());
+      }
+    }
+    lowest[0] = low;
+    highest[0] = high;
+  }
+
+  /** Takes many rows of a segment: the first and the last of them in each part's list. */
+  void addAll(PassingRows matches) {
+    ColumnReader all = enter(matches.rows);
+    for (int number = 0; number < all.parts(); number++) {
+      ColumnPart part = all.part(number);
+      Column column = part.column();
+      int first = column.start(Column.MISSING + 1);
+      int last = column.start(column.distinct() + 1) - 1;
+      while (first <= last && !counts(part.listed(first), part, matches)) {
+        first++;
+      }
+      while (first < last && !counts(part.listed(last), part, matches)) {
+        last--;
+      }
+      if (first <= last) {
+        lowest[number] = column.ordinal(column.listed(first));
+        highest[number] = column.highest(column.listed(last));
+      }
     }
   }
 
-  /** Takes many rows of a segment: the first and the last of them in the column's list. */
-  void addAll(PassingRows matches) {
-    Column column = matches.rows.column(field);
-    int first = column.start(Column.MISSING + 1);
-    int last = column.start(column.distinct() + 1) - 1;
-    while (first <= last && !matches.has(column.listed(first))) {
-      first++;
+  private static boolean counts(int row, ColumnPart part, PassingRows matches) {
+    return matches.has(row) && part.isCurrent(row);
+  }
+
+  private ColumnReader enter(RowsObject rows) {
+    ColumnReader column = rows.reader(field);
+    if (lowest.length < column.parts()) {
+      lowest = new int[column.parts()];
+      highest = new int[column.parts()];
+      Arrays.fill(lowest, Integer.MAX_VALUE);
     }
-    while (first < last && !matches.has(column.listed(last))) {
-      last--;
-    }
-    if (first <= last) {
-      lowest = column.ordinal(column.listed(first));
-      highest = column.highest(column.listed(last));
-    }
+    return column;
   }
 
   void leave(RowsObject rows) {
-    if (highest != Column.MISSING) {
-      Column column = rows.column(field);
-      range = range.union(new Range(column.value(lowest), column.value(highest)));
+    for (int part = 0; part < lowest.length; part++) {
+      if (highest[part] != Column.MISSING) {
+        Column column = rows.reader(field).part(part).column();
+        range = range.union(new Range(column.value(lowest[part]), column.value(highest[part])));
+      }
+      lowest[part] = Integer.MAX_VALUE;
+      highest[part] = Column.MISSING;
     }
-    lowest = Integer.MAX_VALUE;
-    highest = Column.MISSING;
   }
 
   Range range() {

@@ -35,7 +35,7 @@ sealed interface RowFilter {
 
   record OnField(int place, Condition condition) implements RowFilter {
     ColumnFilter filter(RowsObject rows) {
-      return new ColumnFilter(condition, rows.column(place));
+      return ColumnFilter.of(condition, rows.reader(place));
     }
 
     @Override

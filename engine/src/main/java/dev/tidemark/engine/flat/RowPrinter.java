@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowJson;
+import dev.tidemark.engine.Layers;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.nio.charset.StandardCharsets;
@@ -50,18 +51,22 @@ final class RowPrinter {
   /** The JSON of a row that is not a delete. */
   byte[] print(RowsObject rows, int row) {
     StoredRows stored = rows.stored();
+    Layers.Outcome patched = LayeredRow.find(rows, row);
     if (stored == null) {
-      return selected == null ? rows.json(row) : RowJson.of(rows.fields(row), selected);
+      return selected == null && patched == null
+          ? rows.json(row)
+          : RowJson.of(rows.fields(row), selected);
     }
     out.clear();
-    for (byte field : stored.shape(row)) {
+    RowsObject source = patched == null ? rows.withoutLayers() : rows;
+    for (byte field : patched == null ? stored.shape(row) : patched.fields().shape()) {
       int place = RowFields.placeOf(field);
       if (selected == null || selected.get(place)) {
         append(nameOf(place));
         int before = out.length();
-        if ((field & RowFields.ARRAY) != 0 || !appendDirectly(rows, stored, row, place)) {
+        if ((field & RowFields.ARRAY) != 0 || !appendDirectly(source, stored, row, place)) {
           out.setLength(before);
-          append(RowJson.value(rows.fields(row).at(place)));
+          append(RowJson.value(source.fields(row).at(place)));
         }
       }
     }
@@ -86,13 +91,14 @@ final class RowPrinter {
   private boolean appendDirectly(RowsObject rows, StoredRows stored, int row, int place) {
     FieldType type = fields.get(place).type();
     int from = out.length() + 1;
-    if (type == FieldType.TEXT || type == FieldType.DATE) {
+    if (type == FieldType.TEXT || (type == FieldType.DATE && rows.layers().isEmpty())) {
       out.append((byte) '"');
       stored.texts(place).append(row, out);
       return endString(from);
     }
-    Column column = rows.column(place);
-    int value = column.ordinal(row) - 1;
+    ColumnPart part = rows.reader(place).partOfRow(row);
+    Column column = part.column();
+    int value = column.ordinal(part.indexOf(row)) - 1;
     switch (type) {
       case KEYWORD -> {
         out.append((byte) '"');

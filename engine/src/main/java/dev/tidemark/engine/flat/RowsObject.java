@@ -4,6 +4,7 @@ import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.InvalidObjectException.OtherDefinition;
+import dev.tidemark.engine.Layers;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.model.CollectionSpec;
@@ -11,10 +12,14 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.RowLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A segment's rows, read in place. {@link RowsWriter} writes them. */
+/**
+ * A segment's rows, read in place. {@link RowsWriter} writes them. A slice that has patched them
+ * searches them {@link #under} its layers.
+ */
 final class RowsObject implements RowTable {
   private static final int BYTES_PER_KEPT_READER = 2 << 10;
   private static final int MOST_KEPT_READERS = 24;
@@ -36,9 +41,13 @@ final class RowsObject implements RowTable {
 
   private final @Nullable Column[] columns;
 
+  /** Null unless it has layers. */
+  private final @Nullable LayeredColumns layered;
+
   /** Rows of {@code spec}, which may have gained fields since they were written. */
   RowsObject(CollectionSpec spec, ByteBuffer object) {
     this.spec = spec;
+    layered = null;
     header = RowsHeader.read(object);
     bytes = object.slice().order(ByteOrder.LITTLE_ENDIAN);
     try {
@@ -61,6 +70,39 @@ final class RowsObject implements RowTable {
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new InvalidObjectException("a rows object is malformed", e);
     }
+  }
+
+  private RowsObject(RowsObject rows, List<Layer> layers) {
+    layered = new LayeredColumns(rows, layers);
+    spec = rows.spec;
+    bytes = rows.bytes;
+    header = rows.header;
+    size = rows.size;
+    starts = rows.starts;
+    seals = rows.seals;
+    ids = rows.ids;
+    json = rows.json;
+    stored = rows.stored;
+    marks = rows.marks;
+    idFilter = rows.idFilter;
+    columns = rows.columns;
+  }
+
+  /** The same rows under some layers, oldest first. */
+  RowsObject under(List<Layer> layers) {
+    return layers.isEmpty() ? withoutLayers() : new RowsObject(withoutLayers(), layers);
+  }
+
+  RowsObject withoutLayers() {
+    return layered == null ? this : layered.stored;
+  }
+
+  List<Layer> layers() {
+    return layered == null ? List.of() : layered.layers;
+  }
+
+  CollectionSpec spec() {
+    return spec;
   }
 
   /**
@@ -101,7 +143,12 @@ final class RowsObject implements RowTable {
     return place;
   }
 
-  /** The column of the field with that {@link #placeOf place}. */
+  /** The field with that {@link #placeOf place}, as a search must read it. */
+  ColumnReader reader(int field) {
+    return layered == null ? new ColumnReader(column(field), List.of()) : layered.reader(field);
+  }
+
+  /** Its column as it is stored, whatever patches have changed. */
   Column column(int field) {
     if (field >= header.fields()) {
       return new Column(Column.EMPTY, bytes, 0, size);
@@ -132,6 +179,11 @@ final class RowsObject implements RowTable {
 
   /** The values of a row that is not a delete. */
   RowFields fields(int row) {
+    Layers.Outcome patched = LayeredRow.find(this, row);
+    return patched == null ? storedFields(row) : patched.fields();
+  }
+
+  RowFields storedFields(int row) {
     return stored == null ? new RowParser(spec).stored(json(row)) : stored.new Fields(row);
   }
 

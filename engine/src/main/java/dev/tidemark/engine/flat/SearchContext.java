@@ -7,8 +7,6 @@ import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.ShardHash;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.Field;
-import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -69,9 +67,9 @@ final class SearchContext {
     return words;
   }
 
-  /** The index of a field's words, or null if it is a text field that the segment is older than. */
-  @Nullable TextIndex wordsOf(OpenSegment segment, Field field, int place) {
-    return field.type() == FieldType.TEXT ? segment.textOf(field) : keywords.of(segment, place);
+  /** The index of the words in one part of a keyword's column. */
+  TextIndex wordsOf(OpenSegment segment, int place, ColumnPart part) {
+    return keywords.of(segment, place, part);
   }
 
   /** What a segment's text index lacks, or null if it {@link TextIndex#hasLengths}. */

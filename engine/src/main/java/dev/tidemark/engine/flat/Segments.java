@@ -40,6 +40,9 @@ final class Segments implements Searchable {
   /** The rows of each of {@link #segments} that are not live. */
   private final BitSet[] dead;
 
+  /** Those that have a live row. A segment of patches has none, and may have no indexes. */
+  private final BitSet searched = new BitSet();
+
   Segments(
       ShardSet shards,
       Vocabulary vocabulary,
@@ -51,6 +54,9 @@ final class Segments implements Searchable {
     this.facets = facets;
     this.segments = segments;
     this.dead = segments.stream().map(each -> dead.apply(each.piece.id())).toArray(BitSet[]::new);
+    for (int s = 0; s < this.dead.length; s++) {
+      searched.set(s, this.dead[s].nextClearBit(0) < segments.get(s).rows.size());
+    }
   }
 
   SharedFacets facets() {
@@ -134,7 +140,9 @@ final class Segments implements Searchable {
       for (int s = next.getAsInt(); s < dead.length; s = next.getAsInt()) {
         OpenSegment segment = segments.get(s);
         if (segment.piece.shards().intersects(wanted)) {
-          search.visit(segment, segment.piece.shards().intersection(wanted), dead[s]);
+          if (searched.get(s)) {
+            search.visit(segment, segment.piece.shards().intersection(wanted), dead[s]);
+          }
           if (!PatchedSegment.is(segment.piece) && !TailParts.is(segment.piece)) {
             read.add(segment.piece);
           }

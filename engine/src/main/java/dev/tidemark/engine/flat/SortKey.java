@@ -10,20 +10,19 @@ import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One key of an {@link Ordering} within one segment, where each value has a <em>rank</em>: a number
- * that is lower for a value that comes earlier. A value from another segment has one too.
+ * One key of an {@link Ordering} within one segment. A field's values have the ranks of the stored
+ * column's {@link ValueOrder}. So patched values that this lacks share the odd ranks, and where two
+ * of those are equal the values themselves decide.
  */
 final class SortKey {
-  private static final int MISSING = Integer.MAX_VALUE - 1;
-
   /** Null for the score. */
-  private final @Nullable Column column;
+  private final @Nullable ColumnReader column;
 
   private final int sign;
 
   SortKey(Ordering.Key key, CollectionSpec spec, RowsObject rows) {
     Field field = key.field();
-    column = field == null ? null : rows.column(RowsObject.placeOf(spec, field.name()));
+    column = field == null ? null : rows.reader(RowsObject.placeOf(spec, field.name()));
     sign = key.descending() ? -1 : 1;
   }
 
@@ -39,20 +38,30 @@ final class SortKey {
       }
       return block.scratch;
     }
-    int[] ranks = column == null ? block.scratch : column.ordinals(block);
+    int[] ranks = column == null ? block.scratch : column.storedPlaces(block);
     for (int i = 0; i < block.size; i++) {
-      ranks[i] = column == null ? ofScore(block.scores[i]) : ofOrdinal(ranks[i]);
+      ranks[i] = column == null ? ofScore(block.scores[i]) : ofPlace(ranks[i]);
     }
     return ranks;
   }
 
   int rankOf(byte @Nullable [] value) {
     if (value == null) {
-      return MISSING;
+      return ValueOrder.MISSING;
     }
     return column == null
         ? ofScore(((Double) SortableBytes.value(FieldType.DOUBLE, value)).floatValue())
-        : sign * column.place(value);
+        : orderOf(column.stored).rankOf(value);
+  }
+
+  /** Over 0 if a row comes after a value that has the same {@code rank}, and 0 if they tie. */
+  int compareAtRank(int row, int rank, byte @Nullable [] value) {
+    return column == null || rank % 2 == 0 ? 0 : compare(ordinalOf(row), value);
+  }
+
+  /** The same for the value of an ordinal, whose rank is odd. */
+  int compare(int ordinal, byte @Nullable [] value) {
+    return sign * column().compare(ordinal, Objects.requireNonNull(value));
   }
 
   byte @Nullable [] value(int row, float score) {
@@ -61,7 +70,7 @@ final class SortKey {
 
   /** The ordinal that a row is sorted by: of several, the one that comes first in this order. */
   private int ordinalOf(int row) {
-    return sign < 0 && column().isMulti() ? column().highest(row) : column().ordinal(row);
+    return sign < 0 ? column().highest(row) : column().lowest(row);
   }
 
   boolean isScore() {
@@ -72,36 +81,22 @@ final class SortKey {
     return sign < 0;
   }
 
-  Column column() {
+  ColumnReader column() {
     return Objects.requireNonNull(column);
   }
 
-  /**
-   * The ordinal that comes at {@code step} of this order, counted from 0. The last is the missing.
-   */
-  int ordinalAt(int step) {
-    int distinct = column().distinct();
-    return step == distinct ? Column.MISSING : sign > 0 ? step + 1 : distinct - step;
+  /** This key's order of one part's values. */
+  ValueOrder orderOf(Column part) {
+    return new ValueOrder(part, sign);
   }
 
-  /** The first step whose rank is at least {@code rank}. */
-  int firstStep(int rank) {
-    int distinct = column().distinct();
-    long ordinal = Math.ceilDiv((long) rank, 2);
-    return Math.clamp(sign > 0 ? ordinal - 1 : ordinal + distinct, 0, distinct);
+  private int ofOrdinal(int ordinal) {
+    return ofPlace(column().storedPlace(ordinal));
   }
 
-  /** How many rows are listed with a value whose rank is from {@code floor} to below another. */
-  int rowsBetween(int floor, int ceiling) {
-    return Math.abs(placeOfStep(firstStep(ceiling)) - placeOfStep(firstStep(floor)));
-  }
-
-  private int placeOfStep(int step) {
-    return column().start(sign > 0 ? step + 1 : column().distinct() + 1 - step);
-  }
-
-  int ofOrdinal(int ordinal) {
-    return ordinal == Column.MISSING ? MISSING : sign * 2 * ordinal;
+  /** The rank of a {@link ColumnPart#storedPlace}. */
+  int ofPlace(int place) {
+    return place == Column.MISSING ? ValueOrder.MISSING : sign * place;
   }
 
   static int ofScore(float score) {

@@ -121,18 +121,10 @@ final class StoredRows {
         length +=
             switch (field.type()) {
               case TEXT -> texts(place).length(row);
-              case KEYWORD -> keywordBytes(rows.column(place));
+              case KEYWORD -> valueBytes(rows.column(place), row);
               case VECTOR -> field.vectorBytes();
               case LONG, DOUBLE, BOOLEAN, DATE -> (long) Long.BYTES * rows.column(place).count(row);
             };
-      }
-      return length;
-    }
-
-    private long keywordBytes(Column column) {
-      long length = 0;
-      for (int i = column.first(row), end = i + column.count(row); i < end; i++) {
-        length += 1 + column.values().length(column.ordinalAt(i) - 1);
       }
       return length;
     }
@@ -142,29 +134,38 @@ final class StoredRows {
       List<?> values =
           switch (field.type()) {
             case TEXT -> texts(place).read(row, array);
-            case DATE -> dates(rows.column(place), texts(place).read(row, array));
+            case DATE -> dates(rows.column(place), row, texts(place).read(row, array));
             case VECTOR -> List.of(vectors(place).read(row, new float[field.dimensions()]));
-            case KEYWORD, LONG, DOUBLE, BOOLEAN -> values(rows.column(place), field.type());
+            case KEYWORD, LONG, DOUBLE, BOOLEAN -> values(rows.column(place), row, field.type());
           };
       return array ? values : values.getFirst();
     }
+  }
 
-    private List<Object> values(Column column, FieldType type) {
-      int first = column.first(row);
-      var values = new ArrayList<Object>(column.count(row));
-      for (int i = 0; i < column.count(row); i++) {
-        byte[] value = Objects.requireNonNull(column.value(column.ordinalAt(first + i)));
-        values.add(SortableBytes.value(type, value));
-      }
-      return values;
+  /** The length of a row's values in a column, and a byte for each. */
+  static long valueBytes(Column column, int row) {
+    long length = 0;
+    for (int i = column.first(row), end = i + column.count(row); i < end; i++) {
+      length += 1 + column.values().length(column.ordinalAt(i) - 1);
     }
+    return length;
+  }
 
-    private List<DateValue> dates(Column column, List<String> texts) {
-      var dates = new ArrayList<DateValue>(texts.size());
-      for (Object micros : values(column, FieldType.LONG)) {
-        dates.add(new DateValue((Long) micros, texts.get(dates.size())));
-      }
-      return dates;
+  static List<Object> values(Column column, int row, FieldType type) {
+    int first = column.first(row);
+    var values = new ArrayList<Object>(column.count(row));
+    for (int i = 0; i < column.count(row); i++) {
+      byte[] value = Objects.requireNonNull(column.value(column.ordinalAt(first + i)));
+      values.add(SortableBytes.value(type, value));
     }
+    return values;
+  }
+
+  static List<DateValue> dates(Column column, int row, List<String> texts) {
+    var dates = new ArrayList<DateValue>(texts.size());
+    for (Object micros : values(column, row, FieldType.LONG)) {
+      dates.add(new DateValue((Long) micros, texts.get(dates.size())));
+    }
+    return dates;
   }
 }

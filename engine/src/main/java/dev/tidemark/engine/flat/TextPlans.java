@@ -109,17 +109,14 @@ final class TextPlans {
       Term term, OpenSegment segment, List<Searched> keywords, SearchContext context) {
     var rows = new BitSet();
     for (Searched keyword : keywords) {
-      TextMatcher values =
-          rowsOf(
-              term, context.wordsOf(segment, keyword.field(), keyword.place()), segment, context);
-      Column column = segment.rows.column(keyword.place());
-      if (values != null) {
-        values.forEach(
-            value -> {
-              for (int at = column.start(value + 1); at < column.start(value + 2); at++) {
-                rows.set(column.listed(at));
-              }
-            });
+      ColumnReader all = segment.rows.reader(keyword.place());
+      for (int number = 0; number < all.parts(); number++) {
+        ColumnPart part = all.part(number);
+        TextMatcher values =
+            rowsOf(term, context.wordsOf(segment, keyword.place(), part), segment, context);
+        if (values != null) {
+          values.forEach(value -> part.forEachRow(value + 1, value + 2, rows::set));
+        }
       }
     }
     return rows.isEmpty() ? null : TextMatcher.marked(rows, _ -> 0);

@@ -121,7 +121,7 @@ final class TopHits {
     private @Nullable Edge worst;
 
     /** The column of {@code group_by}, and by its ordinal the best first rank so far. */
-    private final @Nullable Column groups;
+    private final @Nullable ColumnReader groups;
 
     private int[] groupRanks = {};
 
@@ -129,7 +129,7 @@ final class TopHits {
       this.segment = segment;
       this.rows = segment.rows;
       String groupBy = query.request().groupBy();
-      groups = groupBy == null ? null : rows.column(RowsObject.placeOf(query.spec(), groupBy));
+      groups = groupBy == null ? null : rows.reader(RowsObject.placeOf(query.spec(), groupBy));
       if (groups != null) {
         groupRanks = new int[groups.distinct() + 1];
         Arrays.fill(groupRanks, Integer.MAX_VALUE);
@@ -149,6 +149,11 @@ final class TopHits {
       return cursor == null ? Integer.MIN_VALUE : cursor.firstRank();
     }
 
+    /** The same in the ranks of one part of the first key's column. */
+    int floorIn(ValueOrder order) {
+      return cursor == null ? Integer.MIN_VALUE : order.rankOf(cursor.value(0));
+    }
+
     /** The worst first rank that a row can enter with. */
     int ceiling() {
       return worst == null ? Integer.MAX_VALUE : worst.firstRank();
@@ -166,6 +171,15 @@ final class TopHits {
     /** Whether a row with this first rank could enter. */
     boolean wantsRank(int rank) {
       return limit > 0 && rank <= ceiling();
+    }
+
+    /** The same for an ordinal of the first key's column, which has that rank. */
+    boolean wantsOrdinal(int ordinal, int rank) {
+      return wantsRank(rank)
+          && (worst == null
+              || rank < ceiling()
+              || rank % 2 == 0
+              || keys[0].compare(ordinal, worst.value(0)) <= 0);
     }
 
     boolean isAfterCursor(int row, int firstRank, float score) {
@@ -247,7 +261,7 @@ final class TopHits {
     }
 
     private boolean mayLeadGroup(int row, int rank) {
-      int group = groups == null ? Column.MISSING : groups.ordinal(row);
+      int group = groups == null ? Column.MISSING : groups.lowest(row);
       if (group == Column.MISSING) {
         return true;
       }
@@ -263,7 +277,7 @@ final class TopHits {
       }
       var parts = new Ordering.Parts(values, rows.id(row));
       byte[] position = query.ordering().position(parts);
-      byte[] value = groups == null ? null : groups.value(groups.ordinal(row));
+      byte[] value = groups == null ? null : groups.value(groups.lowest(row));
       BytesRef group = value == null ? null : new BytesRef(value);
       Candidate rival = group == null ? null : byGroup.get(group);
       rival = rival == null && best.size() == limit ? best.element() : rival;

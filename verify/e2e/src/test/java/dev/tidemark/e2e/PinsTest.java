@@ -44,6 +44,8 @@ class PinsTest {
     save(0, 600, "\"title\":\"sofa\",\"price\":%d");
     cli.ok("synonyms", NAME, "couch, sofa", "--wait");
     save(100, 110, "\"_delete\":true");
+    save(220, 240, "\"_patch\":true,\"title\":\"sofa bed\"");
+    save(300, 600, "\"_patch\":true,\"price\":1%d");
     long change = save(200, 230, "\"_patch\":true,\"price\":-%d");
     SearchRequest.Builder export =
         SearchRequest.builder()

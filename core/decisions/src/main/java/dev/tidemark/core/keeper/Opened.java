@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param waste the hidden rows of its segments
  * @param liveRows of each of its shards, or none if its engine does not count them
- * @param patched the segments that it reads of those that this node has built from patches
+ * @param patched the segments and layers that it reads of those that this node has built from
+ *     patches
  */
 public record Opened<S>(
     S slice, List<ReplicaReport.Waste> waste, List<Long> liveRows, List<Piece> patched) {

@@ -14,7 +14,7 @@ public interface PageReader {
    * Reads some of the segments. Their objects stay loaded until it tells {@code ended}, from any
    * thread, whether to go on.
    *
-   * @param pieces with the slice's summary, if it has one
+   * @param pieces with their layers, and the slice's summary if it has one
    * @param last whether it has now been given every segment once
    */
   void read(ParkedSlice slice, List<Piece> pieces, boolean last, Consumer<Boolean> ended);

@@ -1,12 +1,15 @@
 package dev.tidemark.core.keeper;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.LayerPieces;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +27,12 @@ final class Pages {
     final ParkedSlice slice;
     final PageReader reader;
     final long deadlineMs;
-    final List<Piece> summary;
-    final SequencedSet<Piece> unread = new LinkedHashSet<>();
+
+    /** What every part needs: the summary, and the layers that segments share. */
+    final List<Piece> common = new ArrayList<>();
+
+    /** By segment, its piece and those of its own layers, which are read together. */
+    final Map<Long, List<Piece>> unread = new LinkedHashMap<>();
 
     /** Null while it waits for room. */
     @Nullable Claim claim;
@@ -36,10 +43,14 @@ final class Pages {
       this.slice = slice;
       this.reader = reader;
       this.deadlineMs = deadlineMs;
-      summary = slice.pieces.stream().filter(Piece::isSummary).toList();
-      slice.pieces.stream()
-          .filter(piece -> !piece.isSummary() && piece.shards().intersects(shards))
-          .forEach(unread::add);
+      for (Piece piece : slice.pieces) {
+        if (piece.isSummary() || LayerPieces.isShared(piece)) {
+          common.add(piece);
+        } else if (piece.shards().intersects(shards)) {
+          long segment = LayerPieces.is(piece) ? LayerPieces.over(piece) : piece.id();
+          unread.computeIfAbsent(segment, _ -> new ArrayList<>(1)).add(piece);
+        }
+      }
     }
   }
 
@@ -70,7 +81,7 @@ final class Pages {
       Claim claim = page.claim;
       if (claim != null && claim.missing == 0) {
         waiting.remove(page);
-        page.claimed.forEach(page.unread::remove);
+        page.claimed.forEach(piece -> page.unread.remove(piece.id()));
         page.reader.read(
             page.slice,
             page.claimed,
@@ -86,19 +97,19 @@ final class Pages {
 
   private void tryClaim(Page page) {
     long room = ledger.lacksRoom() && account.residentBytes > 0 ? 0 : ledger.room();
-    var pieces = new ArrayList<>(page.summary);
-    long bytes = ledger.bytesToLoad(page.summary);
+    var pieces = new ArrayList<>(page.common);
+    long bytes = ledger.bytesToLoad(page.common);
     long least = bytes;
-    for (Piece piece : page.unread) {
-      long more = ledger.bytesToLoad(List.of(piece));
+    for (List<Piece> segment : page.unread.values()) {
+      long more = ledger.bytesToLoad(segment);
       if (more == 0
           || bytes + more <= (bytes == least ? room : room / 2)
           || !page.reader.readsInParts()) {
-        pieces.add(piece);
+        pieces.addAll(segment);
         bytes += more;
       }
     }
-    if (bytes <= room && (pieces.size() > page.summary.size() || page.unread.isEmpty())) {
+    if (bytes <= room && (pieces.size() > page.common.size() || page.unread.isEmpty())) {
       page.claim = new Claim(Purpose.PAGE, () -> {});
       page.claimed = pieces;
       ledger.take(page.claim, page.slice.spec(), account, Piece.objectsOf(pieces));

@@ -6,7 +6,6 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
-import dev.tidemark.engine.PatchedSegment;
 import dev.tidemark.engine.Slice;
 import dev.tidemark.engine.TailParts;
 import dev.tidemark.engine.process.SupervisedEngine.Mender;
@@ -113,7 +112,7 @@ final class BuiltInEngine implements ServingEngine {
       boolean light =
           tail.unbuiltBytes() <= INLINE_TAIL_BYTES
               && previous != null
-              && previous.liveRows().patched().isEmpty();
+              && previous.liveRows().built().isEmpty();
       return light ? INLINE : small;
     }
     List<Piece> pieces = snapshot.pieces();
@@ -122,7 +121,7 @@ final class BuiltInEngine implements ServingEngine {
     }
     boolean onlyNewRows =
         previous == null
-            || (previous.liveRows().patched().isEmpty()
+            || (previous.liveRows().built().isEmpty()
                 && pieces.stream().anyMatch(previous.liveRows()::precedes));
     return newRows <= INLINE_ROWS && onlyNewRows && tail.unbuiltBytes() <= INLINE_TAIL_BYTES
         ? INLINE
@@ -156,10 +155,7 @@ final class BuiltInEngine implements ServingEngine {
         new View.InProcess(slice, tail),
         waste,
         slice.liveRows().counts(snapshot.id().shards()),
-        Stream.concat(
-                tail.pieces().stream(),
-                slice.liveRows().patched().stream().map(PatchedSegment::piece))
-            .toList());
+        Stream.concat(tail.pieces().stream(), slice.liveRows().built().stream()).toList());
   }
 
   /** A slice owns nothing. */
