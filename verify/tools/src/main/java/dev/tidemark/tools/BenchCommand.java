@@ -53,6 +53,7 @@ import picocli.CommandLine.Parameters;
       StoreBenchCommand.class,
       BigBenchCommand.class,
       FeedBenchCommand.class,
+      PatchBenchCommand.class,
       PlannerBenchCommand.class,
       TypingBenchCommand.class,
       ProtocolBenchCommand.class,

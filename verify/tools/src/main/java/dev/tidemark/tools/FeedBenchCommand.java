@@ -4,16 +4,11 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.bench.feed.Catalogue;
 import dev.tidemark.bench.feed.FedCluster;
 import dev.tidemark.bench.feed.Feed;
-import dev.tidemark.bench.run.Testbed;
 import dev.tidemark.cli.Output;
 import dev.tidemark.cli.imports.ReadOptions;
 import dev.tidemark.cli.imports.RowSource;
-import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.local.LocalCluster;
-import dev.tidemark.local.Trees;
 import dev.tidemark.model.Field;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -63,15 +58,7 @@ final class FeedBenchCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Default: a new one.")
   long seed = new SecureRandom().nextLong(1L << 48);
 
-  @Option(
-      names = "--url",
-      split = ",",
-      description = "Use this running cluster, and replace its bench-feed.")
-  List<String> urls = List.of();
-
-  @Option(names = "--pid", split = ",", description = "Its processes, to measure their CPU.")
-  List<Long> pids = List.of();
-
+  @Mixin BenchCluster cluster;
   @Mixin ReadOptions read;
   @Mixin Output output;
 
@@ -79,22 +66,12 @@ final class FeedBenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     output.note("seed " + seed);
     Catalogue catalogue = file == null ? Catalogue.generated(seed, GENERATED_ROWS) : read(file);
-    Path dir = Files.createTempDirectory("tidemark-feed");
-    try (Testbed testbed =
-        urls.isEmpty()
-            ? Testbed.of(
-                LocalCluster.in(dir)
-                    .nodes(3)
-                    .memory(256L << 20)
-                    .faultHooks(false)
-                    .eventLogs(false)
-                    .start())
-            : Testbed.running(urls, TidemarkClient::builder, pids, null)) {
-      return run(
-          new Feed(new FedCluster(testbed.client(), catalogue, patches), testbed.pids(), seed));
-    } finally {
-      Trees.delete(dir);
-    }
+    return cluster.use(
+        256L << 20,
+        testbed ->
+            run(
+                new Feed(
+                    new FedCluster(testbed.client(), catalogue, patches), testbed.pids(), seed)));
   }
 
   private int run(Feed feed) {

@@ -2,7 +2,6 @@ package dev.tidemark.bench.feed;
 
 import dev.tidemark.bench.report.Distribution;
 import dev.tidemark.bench.report.ProcessSample;
-import dev.tidemark.bench.report.Resources;
 import dev.tidemark.bench.report.Stopwatch;
 import dev.tidemark.bench.run.Clock;
 import dev.tidemark.bench.run.Parallel;
@@ -75,7 +74,7 @@ public final class Feed {
     long end = origin + timed.toNanos();
     var saves = new Stopwatch(origin);
     var fresh = new Stopwatch(origin);
-    var used = CompletableFuture.supplyAsync(() -> cpuBetween(origin, end));
+    var used = CompletableFuture.supplyAsync(() -> ProcessWatch.ofServers(pids, origin, end));
     var searches =
         CompletableFuture.supplyAsync(
             () -> search(searchesPerSecond, origin, end), Thread::startVirtualThread);
@@ -114,16 +113,6 @@ public final class Feed {
       Clock.sleepUntil(sent + 1_000_000_000L / perSecond);
     }
     return searches.timings().all();
-  }
-
-  private Map<String, ProcessSample> cpuBetween(long start, long end) {
-    var watch = new ProcessWatch();
-    Clock.sleepUntil(start);
-    watch.sample(pids);
-    Clock.sleepUntil(end);
-    Map<String, ProcessSample> used = watch.sample(pids);
-    used.remove(Resources.GENERATOR);
-    return used;
   }
 
   private Result result(

@@ -137,4 +137,15 @@ public final class ProcessWatch {
       return List.of();
     }
   }
+
+  /** Waits through a span of {@link System#nanoTime}, and gives what each role used in it. */
+  public static Map<String, ProcessSample> ofServers(List<Long> pids, long start, long end) {
+    var watch = new ProcessWatch();
+    Clock.sleepUntil(start);
+    watch.sample(pids);
+    Clock.sleepUntil(end);
+    Map<String, ProcessSample> used = watch.sample(pids);
+    used.remove(Resources.GENERATOR);
+    return used;
+  }
 }

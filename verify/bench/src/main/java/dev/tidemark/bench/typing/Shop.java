@@ -10,14 +10,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A made-up catalogue. Each row is a function of the seed and a number, so none need be kept. */
-final class Shop {
-  static final String FIELDS =
+public final class Shop {
+  public static final String FIELDS =
       """
       {"title": "text", "body": "text", "brand": "keyword", "category": "keyword",
        "colour": "keyword", "tags": "keyword", "family": "keyword", "price": "double",
        "rating": "double", "stock": "boolean", "popularity": "long"}""";
 
   static final List<String> FACETS = List.of("brand", "category", "colour", "tags");
+  public static final int COLOURS = 24;
   static final int BRANDS = 20_000;
   static final int FAMILY_ROWS = 4;
 
@@ -36,7 +37,7 @@ final class Shop {
    * @param keywords its distinct values of each of {@link #FACETS}
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Item(
+  public record Item(
       int[] title,
       int[] body,
       int[][] keywords,
@@ -52,26 +53,30 @@ final class Shop {
       return keywords[0][0];
     }
 
-    int category() {
+    public int colour() {
+      return keywords[2][0];
+    }
+
+    public int category() {
       return keywords[1][0];
     }
   }
 
   /** The most common first. */
-  final List<String> words;
+  public final List<String> words;
 
   private final long salt;
   private final Zipf anyWord = new Zipf(WORDS, 1, 8);
   private final Zipf topicWord = new Zipf(TOPIC_WORDS, 1, 1);
   private final Zipf category = new Zipf(CATEGORIES, 0.9, 2);
   private final Zipf brand = new Zipf(BRANDS, 1, 5);
-  private final Zipf colour = new Zipf(24, 0.8, 0);
+  private final Zipf colour = new Zipf(COLOURS, 0.8, 0);
   private final Zipf tag = new Zipf(300, 1, 2);
 
   /** The words with which each category's titles begin. */
   private final int[] topics;
 
-  Shop(long seed) {
+  public Shop(long seed) {
     var dice = new SplittableRandom(seed);
     salt = dice.nextLong();
     topics = dice.ints(CATEGORIES * TOPIC_WORDS, 50, 30_000).toArray();
@@ -93,7 +98,7 @@ final class Shop {
     words = List.copyOf(made);
   }
 
-  Item item(long number) {
+  public Item item(long number) {
     var dice = new SplittableRandom(new SplittableRandom(salt + number).nextLong());
     int aisle = category.draw(dice);
     int[] title = draw(anyWord, dice, dice.nextInt(4, 9));
@@ -105,10 +110,18 @@ final class Shop {
         title,
         draw(anyWord, dice, dice.nextInt(8, 21)),
         new int[][] {{brand.draw(dice)}, {aisle}, {colour.draw(dice)}, tags},
-        Math.rint(100 * Math.exp(dice.nextGaussian(3.4, 1.1))) / 100,
+        price(dice),
         dice.nextInt(10, 51) / 10.0,
-        dice.nextDouble() < 0.85,
+        inStock(dice),
         (long) (10 * Math.expm1(dice.nextExponential() / 0.9)) % 10_000_000);
+  }
+
+  public static double price(RandomGenerator dice) {
+    return Math.rint(100 * Math.exp(dice.nextGaussian(3.4, 1.1))) / 100;
+  }
+
+  public static boolean inStock(RandomGenerator dice) {
+    return dice.nextDouble() < 0.85;
   }
 
   private static int[] draw(Zipf from, RandomGenerator dice, int count) {
@@ -119,15 +132,15 @@ final class Shop {
     return drawn;
   }
 
-  static String id(int row) {
+  public static String id(int row) {
     return "p" + row;
   }
 
-  static int rowOf(String id) {
+  public static int rowOf(String id) {
     return Integer.parseInt(id.substring(1));
   }
 
-  static String keyword(int value) {
+  public static String keyword(int value) {
     return "k" + value;
   }
 
@@ -135,7 +148,7 @@ final class Shop {
     return IntStream.of(numbers).mapToObj(words::get).collect(Collectors.joining(" "));
   }
 
-  String line(int row, Item item) {
+  public String line(int row, Item item) {
     var parts = new ArrayList<String>();
     parts.add("\"id\":\"" + id(row) + "\",\"family\":\"" + keyword(row / FAMILY_ROWS) + "\"");
     parts.add("\"title\":\"" + text(item.title) + "\",\"body\":\"" + text(item.body) + "\"");

@@ -1,0 +1,2 @@
+/** What a feed of prices and stock into one large collection costs. */
+package dev.tidemark.bench.patches;
