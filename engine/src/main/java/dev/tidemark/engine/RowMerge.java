@@ -251,7 +251,11 @@ final class RowMerge {
     RowTable table = tables.get(lines);
     if (table == null) {
       List<SealedRow> rows =
-          TailRows.of(engine, rules.spec(), TailCut.entries(source.readIntact(lines)));
+          TailRows.of(
+              engine,
+              rules.spec(),
+              TailCut.entries(source.readIntact(lines)),
+              rules.keepsDeletes());
       table = engine.readRows(rules.spec(), ByteBuffer.wrap(engine.writeRows(rules.spec(), rows)));
       tables.put(lines, table);
     }

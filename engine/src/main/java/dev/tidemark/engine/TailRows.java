@@ -3,6 +3,7 @@ package dev.tidemark.engine;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
+import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
@@ -66,6 +67,12 @@ public final class TailRows {
 
   /** One row for each id, in {@link SealedRow#ORDER} and with the number of its last write. */
   static List<SealedRow> of(Engine engine, CollectionSpec spec, List<TailEntry> entries) {
+    return of(engine, spec, entries, false);
+  }
+
+  /** The same, for whoever may need each delete. See {@link BuildRules#keepsDeletes}. */
+  static List<SealedRow> of(
+      Engine engine, CollectionSpec spec, List<TailEntry> entries, boolean keepsDeletes) {
     var parser = new RowParser(spec);
     var byId = new HashMap<String, List<Line>>();
     for (TailEntry entry : entries) {
@@ -74,7 +81,7 @@ public final class TailRows {
           List<Line> history = byId.computeIfAbsent(row.id(), _ -> new ArrayList<>(1));
           while (!history.isEmpty()
               && row.edit().isNone()
-              && (!engine.takesEdits() || leavesNoTrace(history.getLast(), entry))) {
+              && (!engine.takesEdits() || leavesNoTrace(history.getLast(), entry, keepsDeletes))) {
             history.removeLast();
           }
           history.add(new Line(entry, lines.shard(), row));
@@ -88,8 +95,9 @@ public final class TailRows {
   }
 
   /** Whether nothing can tell that a line came before a plain write of its id. */
-  private static boolean leavesNoTrace(Line earlier, TailEntry later) {
-    return earlier.entry.stretch() == later.stretch()
+  private static boolean leavesNoTrace(Line earlier, TailEntry later, boolean keepsDeletes) {
+    return !(keepsDeletes && earlier.row.delete())
+        && earlier.entry.stretch() == later.stretch()
         && earlier.row.edit().revision() == Edit.NO_REVISION;
   }
 

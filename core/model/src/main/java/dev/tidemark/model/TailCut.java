@@ -3,6 +3,7 @@ package dev.tidemark.model;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Some entries of a tail, packed as a piece of {@link Segment.Origin#LINES}. That is how they get
@@ -44,6 +45,11 @@ public final class TailCut {
             List.of(),
             null);
     return Piece.whole(new Segment(segmentId, last, Segment.Origin.LINES, content));
+  }
+
+  /** The entries in a piece of this kind. */
+  public static List<TailEntry> entries(Segment cut) {
+    return entries(ByteBuffer.wrap(Objects.requireNonNull(cut.content().rows().logged())));
   }
 
   private static void write(TailEntry entry, ByteBuffer out) {

@@ -90,4 +90,19 @@ public record TailEntry(
     }
     return result;
   }
+
+  /** The same lines as another change. */
+  public TailEntry numbered(long other) {
+    return new TailEntry(other, age, stretch, patchCharge, lines);
+  }
+
+  /** As many of the first entries as fit so many bytes of heap, and at least one. */
+  public static List<TailEntry> firstOf(List<TailEntry> entries, long bytes) {
+    int count = 1;
+    for (long left = bytes - entries.getFirst().heapBytes();
+        count < entries.size() && left >= entries.get(count).heapBytes(); ) {
+      left -= entries.get(count++).heapBytes();
+    }
+    return entries.subList(0, count);
+  }
 }

@@ -27,10 +27,6 @@ final class CatalogClient {
   }
 
   /** Blocks. */
-  long stalledMs() {
-    return link.stalledMs();
-  }
-
   <R> R call(Call<R> call) {
     return Failures.await(ask(call));
   }

@@ -81,11 +81,6 @@ final class ChangeBuilder implements AutoCloseable {
     return new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built, named));
   }
 
-  /** A seal that carries its bytes. It never waits for the store. */
-  Change.Seal keepInLog(BuildRules rules, List<BuiltSegment> built) {
-    return new Change.Seal(uploader.keepInLog(rules, built));
-  }
-
   Change.Compact compact(
       BuildRules rules,
       List<Piece> inputs,

@@ -21,19 +21,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Carries out the {@link Sealer}'s steps. A hand-off costs more than a few rows do, so a step stays
- * on the event loop that it came on unless it is heavy or waits for the store.
- */
-final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>, Sealer.Clock {
-  /** This much JSON is parsed or built in a fraction of a millisecond. */
-  private static final int LIGHT_BYTES = 16 << 10;
-
-  /** Text whose words all differ takes the heap of this many times its length in usual rows. */
-  private static final int WORST_WEIGHT = 5;
+/** Carries out the {@link Sealer}'s steps, off the event loops. */
+final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed> {
 
   /** A node's request, on its way through the stages. */
   record Request(
@@ -78,20 +69,6 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
   record Early(CollectionSpec spec, CompletableFuture<List<Row>> rows) {}
 
   record Parsed(Request request, List<Row> rows) implements Write.Rows {
-    @Override
-    public List<String> ids() {
-      return rows.size() == 1 ? List.of(rows.getFirst().id()) : rows.stream().map(Row::id).toList();
-    }
-
-    @Override
-    public boolean onlyDeletes() {
-      return rows.stream().allMatch(Row::delete);
-    }
-
-    @Override
-    public boolean hasEdits() {
-      return rows.stream().anyMatch(row -> !row.edit().isNone());
-    }
 
     @Override
     public boolean rewritesDeleted() {
@@ -112,12 +89,6 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
   private final Courier courier;
   private final ChangeBuilder builder;
   private final Executor threads;
-
-  /**
-   * A large write has its memory before it is parsed. Small ones take turns here, or those of many
-   * collections would be indexed all at once ({@code HeapLimitsTest}).
-   */
-  private final BuildMemory smallBuilds = new BuildMemory(Runtime.getRuntime().maxMemory() / 8);
 
   SealSteps(
       Wire wire, CatalogClient catalog, Courier courier, ChangeBuilder builder, Executor threads) {
@@ -148,7 +119,6 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
   @Override
   public void parse(BuildRules rules, Request write, Outcome<Parsed> outcome) {
     run(
-        write.bytes() > LIGHT_BYTES,
         () -> {
           write.laps().ended(Stage.RULES);
           Early early = write.early();
@@ -165,27 +135,14 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
   }
 
   @Override
-  public void build(
-      BuildRules rules, List<Parsed> writes, boolean logged, Outcome<Change> outcome) {
-    Laps laps = writes.getFirst().request().laps();
-    long bytes = writes.stream().mapToLong(write -> write.request().bytes()).sum();
+  public void build(BuildRules rules, Parsed write, Outcome<Change> outcome) {
+    Laps laps = write.request().laps();
+    String collection = rules.spec().name();
     run(
-        !logged || bytes > LIGHT_BYTES,
         () -> {
-          laps.ended(Stage.COMMIT); // It may have waited for the collection's seal before it.
-          List<Row> rows = writes.stream().flatMap(write -> write.rows().stream()).toList();
-          String collection = rules.spec().name();
-          if (!logged) {
-            courier.prepare(collection);
-          }
-          List<BuiltSegment> built =
-              bytes > LIGHT_BYTES && writes.getFirst().request().bytes() <= Sealer.SMALL_BYTES
-                  ? smallBuilds.with(WORST_WEIGHT * bytes, () -> builder.build(rules, rows))
-                  : builder.build(rules, rows);
+          courier.prepare(collection);
+          List<BuiltSegment> built = builder.build(rules, write.rows());
           laps.ended(Stage.BUILD);
-          if (logged) {
-            return builder.keepInLog(rules, built);
-          }
           Change seal =
               builder.upload(
                   rules,
@@ -202,19 +159,9 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
     Outcomes.report(() -> catalog.submitLater(call, () -> builder.discard(call.change())), outcome);
   }
 
-  @Override
-  public long nowMicros() {
-    return System.nanoTime() / 1_000;
-  }
-
-  @Override
-  public void after(long delayMicros, Runnable task) {
-    var _ = wire.eventLoop().schedule(task, delayMicros, TimeUnit.MICROSECONDS);
-  }
-
-  private <T> void run(boolean heavy, BuildMemory.Work<T> step, Outcome<T> outcome) {
+  private <T> void run(BuildMemory.Work<T> step, Outcome<T> outcome) {
     Runnable task = () -> Outcomes.report(() -> completedFuture(WriteLane.perform(step)), outcome);
-    if (heavy && (wire.eventLoop().inEventLoop() || wire.linkLoop().inEventLoop())) {
+    if (wire.eventLoop().inEventLoop() || wire.linkLoop().inEventLoop()) {
       threads.execute(task);
     } else {
       task.run();

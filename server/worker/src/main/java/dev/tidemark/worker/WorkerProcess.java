@@ -3,7 +3,6 @@ package dev.tidemark.worker;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.model.BuildRules;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
 import dev.tidemark.store.cache.ObjectCache;
@@ -114,9 +113,7 @@ public final class WorkerProcess implements AutoCloseable {
     var _ =
         Periodic.schedule(
             control, () -> jobs.beat(address), 0, Timing.HEARTBEAT_MS, TimeUnit.MILLISECONDS);
-    var _ =
-        Periodic.schedule(
-            control, () -> writes.epochIs(link.announced().now().epoch()), 1, 1, TimeUnit.MINUTES);
+    var _ = Periodic.schedule(control, writes::forgetAbandoned, 1, 1, TimeUnit.MINUTES);
     var _ = Periodic.schedule(control, courier::forgetOldNodes, 1, 1, TimeUnit.MINUTES);
     var evictor = Executors.newSingleThreadScheduledExecutor(Threads.named("cache"));
     parts.<AutoCloseable>own(evictor::shutdownNow);
@@ -135,8 +132,7 @@ public final class WorkerProcess implements AutoCloseable {
     }
     if (message instanceof ToPeer.Work work) {
       control.execute(() -> jobs.accept(work));
-    } else if (message instanceof ToPeer.Rules(BuildRules rules)) {
-      writes.rulesAre(rules);
+
     } else if (message instanceof ToPeer.Leading(long term, _, _, _) && jobs.enter(term)) {
       control.execute(() -> jobs.beat(address));
     }

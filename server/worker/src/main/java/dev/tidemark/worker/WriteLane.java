@@ -10,7 +10,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,20 +49,11 @@ final class WriteLane {
    */
   <T> CompletableFuture<T> run(
       String collection, long size, LongSupplier weight, BuildMemory.Work<T> write) {
-    return hold(
-        collection,
-        size,
-        () ->
-            CompletableFuture.supplyAsync(
-                () -> perform(() -> memory.with(weight.getAsLong(), write)), threads));
-  }
-
-  /** Counts a write that needs no thread against the bounds, until it ends. */
-  <T> CompletableFuture<T> hold(
-      String collection, long size, Supplier<CompletableFuture<T>> write) {
     enter(collection, size);
     try {
-      return write.get().whenComplete((_, _) -> finished(collection, size));
+      return CompletableFuture.supplyAsync(
+              () -> perform(() -> memory.with(weight.getAsLong(), write)), threads)
+          .whenComplete((_, _) -> finished(collection, size));
     } catch (RuntimeException e) {
       finished(collection, size);
       throw e;

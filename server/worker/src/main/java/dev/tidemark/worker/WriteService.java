@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What query nodes ask of a worker. Large writes have their own lane, so small ones never wait. */
 final class WriteService implements AutoCloseable {
   static final long SMALL_BYTES = Sealer.SMALL_BYTES;
-  private static final int MAX_SMALL_WRITES = 4_096;
+  private static final int MAX_SMALL_WRITES = 512;
   private static final int MAX_LARGE_WRITES = 32;
   private static final Duration GRACE = Duration.ofSeconds(2);
 
@@ -46,7 +46,7 @@ final class WriteService implements AutoCloseable {
       WorkerMetrics metrics,
       long heapBytes) {
     this.steps = new SealSteps(wire, catalog, courier, builder, threads.executor());
-    this.sealer = new Sealer<>(steps, steps);
+    this.sealer = new Sealer<>(steps);
     this.external = new ExternalChanges(catalog, builder, heapBytes / 8);
     this.catalog = catalog;
     this.wire = wire;
@@ -61,21 +61,14 @@ final class WriteService implements AutoCloseable {
 
   Handlers handlers() {
     return new Handlers()
-        .serve(
-            WorkerProtocol.STALLED_MS,
-            (_, _) -> CompletableFuture.completedFuture(catalog.stalledMs()))
+        .serve(WorkerProtocol.PING, (_, _) -> CompletableFuture.completedFuture(true))
         .serveWhileWanted(WorkerProtocol.SEAL, (caller, seal) -> seal(caller, seal, null))
         .receive(WorkerProtocol.PART, (caller, part) -> bodies.add(caller, part, wire.nowMs()))
         .serveWhileWanted(WorkerProtocol.SEAL_PARTS, this::sealParts)
         .serve(WorkerProtocol.SUBMIT, (_, request) -> submit(request));
   }
 
-  void rulesAre(BuildRules rules) {
-    sealer.rulesAre(rules);
-  }
-
-  void epochIs(long epoch) {
-    sealer.epochIs(epoch);
+  void forgetAbandoned() {
     bodies.forgetAbandoned(wire.nowMs());
   }
 
@@ -106,9 +99,8 @@ final class WriteService implements AutoCloseable {
         bytes,
         laps,
         () ->
-            bytes <= SMALL_BYTES
-                ? small.hold(seal.collection(), bytes, save)
-                : large.run(seal.collection(), bytes, weight, () -> Failures.await(save.get())));
+            (bytes <= SMALL_BYTES ? small : large)
+                .run(seal.collection(), bytes, weight, () -> Failures.await(save.get())));
   }
 
   private CompletableFuture<WorkerProtocol.Sealed> submit(WorkerProtocol.External request) {

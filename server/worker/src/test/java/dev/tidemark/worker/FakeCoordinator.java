@@ -171,7 +171,7 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
                   stamp.updateAndGet(old -> old == expected ? proposed : old),
                   List.of(address),
                   witnessed);
-          case Call.Admit admit -> new Call.Admitted(earlier(admit.write()).orElse(null), rules, 0);
+          case Call.Admit admit -> new Call.Admitted(earlier(admit.write()).orElse(null), rules);
           case Call.Locate _ ->
               new Call.Located(
                   List.of(new NodeInfo("n2", address, "", "", "", 1, 1)),

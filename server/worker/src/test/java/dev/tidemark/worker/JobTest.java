@@ -8,6 +8,8 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.TailRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -17,11 +19,14 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.store.Interruptible;
 import dev.tidemark.store.Payload;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,7 +60,7 @@ class JobTest extends WorkerFixture {
   @Test
   void aCompactionKeepsTheNewestRowOfEachId() throws Exception {
     seal(rows(0, 10));
-    seal(smallRows(5, 15));
+    seal(rows(5, 15));
     seal("{\"id\": \"r0\", \"_delete\": true}".getBytes(UTF_8));
     var compact = (Change.Compact) run(compactAll(true));
     assertThat(compact.inputs()).hasSize(3);
@@ -90,9 +95,8 @@ class JobTest extends WorkerFixture {
 
   @Test
   void aSpillPutsLoggedObjectsWhereTheCatalogWillLookForThem() throws Exception {
-    seal(smallRows(0, 10));
-    seal(smallRows(10, 20));
-    List<StoredObject> logged = Piece.objectsOf(coordinator.pieces());
+    var logged = new ArrayList<>(convertLines(rows(0, 10), false).objects());
+    logged.addAll(convertLines(rows(10, 20), false).objects());
     give(new Job.Spill(coordinator.rules, "before-3", logged));
 
     String file = Objects.requireNonNull(next(coordinator.ended).file());
@@ -114,15 +118,18 @@ class JobTest extends WorkerFixture {
 
   @Test
   void aFollowedWriteThatIsInTheLogStaysThereOnceConverted() throws Exception {
-    seal(smallRows(0, 10));
-    CollectionSpec spec = coordinator.rules.spec();
     for (boolean whole : List.of(false, true)) {
-      Change fold =
-          run(
-              new Job.Convert(
-                  coordinator.rules, spec, coordinator.pieces().subList(0, 1), whole, true, null));
-      assertThat(fold.objects()).isNotEmpty().allMatch(object -> object.inLog() != whole);
+      assertThat(convertLines(rows(0, 10), whole).objects())
+          .isNotEmpty()
+          .allMatch(object -> object.inLog() != whole);
     }
+  }
+
+  private Change convertLines(byte[] body, boolean whole) throws Exception {
+    CollectionSpec spec = coordinator.rules.spec();
+    var entry = new TailEntry(1, 0, 0, 0, TailRows.check(Engine.configured(), spec, body));
+    List<Piece> lines = List.of(TailCut.of(spec.id(), 1, List.of(entry)));
+    return run(new Job.Convert(coordinator.rules, spec, lines, whole, true, null));
   }
 
   @Test

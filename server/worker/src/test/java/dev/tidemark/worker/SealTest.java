@@ -24,20 +24,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class SealTest extends WorkerFixture {
-  @Test
-  void aSmallWriteCarriesItsBytesAndNeedsNoStoreUntilTheLogIsFull() throws Exception {
-    restart("error=1");
-    seal("a", smallRows(0, 200));
-    assertThat(coordinator.saved.getLast().change().objects()).allMatch(StoredObject::inLog);
-    assertSavedObjectsAreReadable();
-
-    restart("");
-    coordinator.overrides.add(
-        _ -> CompletableFuture.failedFuture(new TidemarkException(ErrorCode.LOG_FULL, "full")));
-    seal("b", smallRows(0, 200));
-    assertThat(coordinator.saved.getLast().change().objects()).noneMatch(StoredObject::inLog);
-    assertThat(storedFiles()).hasSize(1);
-  }
 
   @Test
   void aMiddlingBatchIsOneSegmentInOneFile() throws Exception {
@@ -171,8 +157,7 @@ class SealTest extends WorkerFixture {
         });
     Connection caller = dialWorker();
     var request =
-        new WorkerProtocol.Seal(
-            FakeCoordinator.NAME, "k", WriteToken.FIRST, Lines.of(smallRows(0, 3)));
+        new WorkerProtocol.Seal(FakeCoordinator.NAME, "k", WriteToken.FIRST, Lines.of(rows(0, 3)));
     var reply = caller.call(WorkerProtocol.SEAL, request, PATIENCE_MS);
     submitted.join();
     caller.close();

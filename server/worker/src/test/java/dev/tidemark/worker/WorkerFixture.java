@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -89,13 +88,7 @@ abstract class WorkerFixture {
     store.close();
   }
 
-  /** Padded, so that they are uploaded however few they are. */
   static byte[] rows(int from, int to) {
-    String padding = " ".repeat(Sealer.SMALL_BYTES);
-    return (padding + new String(smallRows(from, to), UTF_8)).getBytes(UTF_8);
-  }
-
-  static byte[] smallRows(int from, int to) {
     return IntStream.range(from, to)
         .mapToObj(
             i ->

@@ -24,13 +24,15 @@ record Revised(String collection, String id) {
   /** A forwarding node draws a node for each write, so it takes several to reach a given one. */
   private static final int ROWS_EACH = 6;
 
+  /** Less than the most that one write could take, so each is built by a worker to be weighed. */
+  private static final long QUOTA_LEFT = 19L * Backlog.ROW_BYTES;
+
   private static final String DRAFT = "/drafts/idle";
 
   static void createCollections(Http through) {
     COLLECTIONS.forEach(name -> read(() -> through.put(path(name), DEFINITION)));
   }
 
-  /** While a collection has a draft, its small writes go to a worker. */
   static void openDraft(Http through, String path) {
     read(() -> through.put(path + DRAFT, "{\"from\": \"empty\"}"));
   }
@@ -38,18 +40,21 @@ record Revised(String collection, String id) {
   /** Runs a trial that needs its writes to go to workers. */
   static Backlog.Trial byWorkers(Http through, Backlog.Trial trial) {
     return suffix -> {
-      COLLECTIONS.forEach(name -> openDraft(through, path(name)));
+      COLLECTIONS.forEach(
+          name -> {
+            long bytes = read(() -> through.get(path(name))).requiredAt("/bytes").asLong();
+            setQuota(through, name, bytes + QUOTA_LEFT);
+          });
       try {
         return trial.caught(suffix);
       } finally {
-        COLLECTIONS.forEach(
-            name ->
-                Eventually.holds(
-                    () ->
-                        assertThat(through.call("DELETE", path(name) + DRAFT, "").status())
-                            .isIn(200, 404)));
+        COLLECTIONS.forEach(name -> setQuota(through, name, null));
       }
     };
+  }
+
+  private static void setQuota(Http through, String name, Long bytes) {
+    read(() -> through.put(path(name) + "/quota", "{\"bytes\": " + bytes + "}"));
   }
 
   /** Waits until the cluster has recovered from an earlier test's pauses. */

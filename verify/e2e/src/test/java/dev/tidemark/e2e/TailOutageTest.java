@@ -24,8 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Rows that were acknowledged from the log survive without the store. The workers cannot reach it,
- * so no flush can put them there, and the nodes' disks are wiped. Beside a draft the log holds them
- * as seals, and otherwise as tail entries.
+ * so no flush can put them there, and the nodes' disks are wiped.
  */
 class TailOutageTest {
   private static final String SHOP = Writer.COLLECTION;
@@ -70,23 +69,13 @@ class TailOutageTest {
     IntStream.range(0, rows).forEach(_ -> writer.write());
   }
 
-  /** The trail that is kept for a draft has each seal too, so the gauge counts seals twice. */
-  private static double bytesInLog(LocalCluster cluster, boolean drafted) {
-    List<LocalProcess> member = List.of(cluster.process("c1"));
-    return drafted
-        ? Backlog.sum(member, "tidemark_coordinator_logged_bytes") / 2
-        : Backlog.sum(member, "tidemark_coordinator_tail_bytes");
+  private static double bytesInLog(LocalCluster cluster) {
+    return Backlog.sum(List.of(cluster.process("c1")), "tidemark_coordinator_tail_bytes");
   }
 
-  private static void assertOnlyTheLogHasThem(Writer writer, boolean drafted) {
+  private static void assertOnlyTheLogHasThem(Writer writer) {
     writer.writeAndFindAll();
-    if (drafted) {
-      assertThat(writer.client.admin().currentPieces(SHOP).rowPieces())
-          .isNotEmpty()
-          .allMatch(piece -> piece.content().rows().inLog());
-    } else {
-      assertThat(writer.client.admin().status(SHOP).segments()).isZero();
-    }
+    assertThat(writer.client.admin().status(SHOP).segments()).isZero();
   }
 
   @ParameterizedTest(name = "beside a draft: {0}")
@@ -106,7 +95,7 @@ class TailOutageTest {
       cluster.nodes().forEach(LocalProcess::wipe);
       old.restoreDisk(scratch.resolve("old"));
       startAll(cluster);
-      assertOnlyTheLogHasThem(writer, drafted);
+      assertOnlyTheLogHasThem(writer);
 
       // Each in turn, so that in the end every copy of the rows has come by snapshot.
       for (LocalProcess coordinator : cluster.processes(Role.COORDINATOR)) {
@@ -118,7 +107,7 @@ class TailOutageTest {
       cluster.killAll();
       cluster.nodes().forEach(LocalProcess::wipe);
       startAll(cluster);
-      assertOnlyTheLogHasThem(writer, drafted);
+      assertOnlyTheLogHasThem(writer);
     }
   }
 
@@ -130,12 +119,12 @@ class TailOutageTest {
         var writer = new Writer(cluster)) {
       cutOffTheStore(cluster, drafted);
       write(writer, 10);
-      assertOnlyTheLogHasThem(writer, drafted);
+      assertOnlyTheLogHasThem(writer);
       cli(cluster).ok("backup", backup);
       assertThat(
               new Http(cluster.url()).get(Revised.path(SHOP) + "/versions/saved/pieces").status())
           .as("a listing that would lack them")
-          .isEqualTo(drafted ? 200 : 503);
+          .isEqualTo(503);
 
       var http = new Http(cluster.url());
       int padded = 0;
@@ -149,13 +138,12 @@ class TailOutageTest {
         reply = http.post(rows, padding(padded));
       }
       assertThat(reply.json().at("/error/retryable").asBoolean()).as(reply.body()).isTrue();
-      double bound = drafted ? LogRoom.COLLECTION_BYTES : BOUND;
-      assertThat(bytesInLog(cluster, drafted)).as(reply.body()).isBetween(bound / 2, bound);
+
+      assertThat(bytesInLog(cluster)).as(reply.body()).isBetween(BOUND / 2, BOUND);
 
       cluster.processes(Role.WORKER).forEach(worker -> worker.setFaults(FaultPlan.NONE));
       Eventually.holds(
-          () ->
-              assertThat(bytesInLog(cluster, drafted)).isLessThan(LogRoom.COLLECTION_BYTES / 2.0));
+          () -> assertThat(bytesInLog(cluster)).isLessThan(LogRoom.COLLECTION_BYTES / 2.0));
       writer.writeAndFindAll();
       var all = SearchRequest.builder().build();
       assertThat(writer.client.search(SHOP, all).total()).isEqualTo(writer.rows() + padded);

@@ -109,9 +109,9 @@ class TraceTest {
 
   @Test
   void aSlowWayToTheWorkerIsNetwork() {
-    Revised.openDraft(new Http(cluster.url()), Revised.path("shop"));
-    ChangeTrace trace = traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, 1);
-    client.admin().drop("shop/idle");
+
+    ChangeTrace trace =
+        traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, BULK_ROWS);
     assertThat(longest(trace)).as("%s", trace).isEqualTo("network w1");
   }
 

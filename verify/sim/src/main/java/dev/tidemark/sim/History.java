@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,7 +184,8 @@ final class History {
       case CatalogRecord.TermStarted _ -> sim.tally.terms++;
       case CatalogRecord.Created created -> create(state(created.spec().name()));
       case CatalogRecord.Drafted r -> draft(state(r.spec().name()), r.fromCurrent());
-      case CatalogRecord.Followed r -> follow(state(r.collection()));
+      case CatalogRecord.Followed r -> follow(state(r.collection()), 1);
+      case CatalogRecord.FollowedTail r -> followAll(state(r.collection()));
       case CatalogRecord.Staged r -> create(state(r.name()));
       case CatalogRecord.Carried r -> carry(state(r.collection()), r);
       case CatalogRecord.Skipped r -> skip(state(r.collection()));
@@ -302,14 +304,25 @@ final class History {
     }
   }
 
-  private void follow(CollectionState draft) {
+  private void followAll(CollectionState draft) {
+    Truth truth = truth(draft.spec());
+    boolean mirrors = Objects.requireNonNull(draft.draft()).mirrors();
+    follow(draft, truth.owed.size() + (mirrors ? 0 : truth.onTop.size() - truth.followed));
+  }
+
+  private void follow(CollectionState draft, int writes) {
     Draft its = Objects.requireNonNull(draft.draft());
-    truth(draft.spec()).followed += its.overrun() ? 0 : 1;
+    truth(draft.spec()).followed += its.overrun() ? 0 : writes;
     if (its.mirrors() && !its.overrun()) {
       Truth truth = truth(draft.spec());
       truth.applied = Objects.requireNonNullElseGet(truth.applied, TreeMap::new);
       truth.mirrored.add(draft.counters().change());
-      truth.seal(draft.counters().change(), truth.owed.remove());
+      truth.seal(
+          draft.counters().change(),
+          IntStream.range(0, writes)
+              .mapToObj(_ -> truth.owed.remove())
+              .flatMap(List::stream)
+              .toList());
     }
   }
 

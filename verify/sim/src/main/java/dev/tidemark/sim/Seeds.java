@@ -28,7 +28,7 @@ public final class Seeds {
     TAILS,
     /** A {@link PackedRun}. */
     PACKED,
-    /** A {@link CallsRun} whose writes all go to workers, where small ones share seals. */
+    /** A {@link CallsRun} whose writes all go to workers. */
     CALLS,
     /** A {@link CallsRun} whose small writes go to tails. */
     TAIL_CALLS

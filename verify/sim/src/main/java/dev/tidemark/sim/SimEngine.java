@@ -15,7 +15,6 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -87,11 +86,7 @@ final class SimEngine {
   }
 
   private List<Row> rows(Piece piece) {
-    return piece.isCut()
-        ? SimLines.kept(
-            TailCut.entries(
-                ByteBuffer.wrap(Objects.requireNonNull(piece.content().rows().logged()))))
-        : rows(piece.content());
+    return piece.isCut() ? SimLines.kept(TailCut.entries(piece.segment())) : rows(piece.content());
   }
 
   Change.Flush flush(BuildRules rules, Job.Flush job) {
@@ -187,13 +182,6 @@ final class SimEngine {
     return new Change.Seal(new Upload(rules).batch(rows));
   }
 
-  /** A seal whose objects are in the log. The model's objects have a length, but no bytes. */
-  Change.Seal loggedSeal(BuildRules rules, List<Row> rows) {
-    var upload = new Upload(rules);
-    upload.logged = new byte[0];
-    return new Change.Seal(upload.batch(rows));
-  }
-
   Change.Fold fold(BuildRules rules, List<Segment> inputs) {
     List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
     List<Row> kept = survivors(rules.spec().shards(), pieces, null, rules.edits());
@@ -207,9 +195,12 @@ final class SimEngine {
         carry != null
             ? carried(job, carry)
             : survivors(job.source().shards(), job.inputs(), job.whole() ? List.of() : null, false);
+    var upload = new Upload(rules);
+    // The model's objects have a length, but no bytes.
+    upload.logged = job.staysInLog(Upload.bytes(kept)) ? new byte[0] : null;
     return new Change.Fold(
         job.inputs().stream().map(Piece::id).toList(),
-        kept.isEmpty() ? List.of() : new Upload(rules).batch(kept));
+        kept.isEmpty() ? List.of() : upload.batch(kept));
   }
 
   /** It follows the built-in engine's {@code CarriedRows}. The model has no delete by filter. */

@@ -29,7 +29,10 @@ final class SimRelay extends Peer {
   private TailWriter writer = new TailWriter();
   private Hindsight known = newHindsight();
 
-  /** Unless it {@code appends}, small writes go to workers too, as they do beside a draft. */
+  /**
+   * Unless it {@code appends}, small writes go to workers too, as they do when their exact size
+   * matters.
+   */
   SimRelay(Simulation sim, String name, List<SimSealer> sealers, boolean appends) {
     super(sim, name);
     this.sealers = sealers;

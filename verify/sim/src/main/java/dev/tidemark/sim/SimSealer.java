@@ -22,49 +22,12 @@ final class SimSealer extends Peer implements Sealer.Io<SimSealer.Batch, SimSeal
     public boolean isAbandoned() {
       return false;
     }
-
-    @Override
-    public List<String> ids() {
-      return rows.stream().map(row -> String.valueOf(row.id())).toList();
-    }
-
-    @Override
-    public boolean onlyDeletes() {
-      return rows.stream().allMatch(Row::delete);
-    }
-
-    @Override
-    public boolean hasEdits() {
-      return rows.stream().anyMatch(row -> row.mark() == Row.Mark.EDIT);
-    }
   }
 
-  private Sealer<Batch, Batch> sealer = newSealer();
+  private final Sealer<Batch, Batch> sealer = new Sealer<>(this);
 
   SimSealer(Simulation sim, String name) {
     super(sim, name);
-  }
-
-  private Sealer<Batch, Batch> newSealer() {
-    return new Sealer<>(
-        this,
-        new Sealer.Clock() {
-          @Override
-          public long nowMicros() {
-            return 1_000 * nowMs();
-          }
-
-          @Override
-          public void after(long delayMicros, Runnable task) {
-            SimSealer.this.after(delayMicros / 1_000, task);
-          }
-        });
-  }
-
-  @Override
-  void boot() {
-    super.boot();
-    sealer = newSealer();
   }
 
   @Override
@@ -85,18 +48,14 @@ final class SimSealer extends Peer implements Sealer.Io<SimSealer.Batch, SimSeal
   }
 
   @Override
-  public void build(
-      BuildRules rules, List<Batch> batches, boolean logged, Outcome<Change> outcome) {
-    List<Row> rows = batches.stream().flatMap(batch -> batch.rows().stream()).toList();
-    Change seal = logged ? sim.engine.loggedSeal(rules, rows) : sim.engine.seal(rules, rows);
+  public void build(BuildRules rules, Batch batch, Outcome<Change> outcome) {
+    Change seal = sim.engine.seal(rules, batch.rows());
     sim.store.upload(seal);
-    if (!logged) {
-      // Nodes are sent the bytes beside the upload, and some miss them.
-      sim.nodes.stream()
-          .filter(_ -> sim.dice.chance(0.5))
-          .forEach(node -> node.disk.addAll(seal.objects()));
-    }
-    after(logged ? 0 : sim.store.firstByteMs(), () -> outcome.done().accept(seal));
+    // Nodes are sent the bytes beside the upload, and some miss them.
+    sim.nodes.stream()
+        .filter(_ -> sim.dice.chance(0.5))
+        .forEach(node -> node.disk.addAll(seal.objects()));
+    after(sim.store.firstByteMs(), () -> outcome.done().accept(seal));
   }
 
   @Override

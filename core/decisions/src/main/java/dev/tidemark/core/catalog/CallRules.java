@@ -412,7 +412,7 @@ public final class CallRules {
   }
 
   /** Tokens below this revision are from before the collection was created. */
-  public static long createdAt(Catalog catalog, String collection) {
+  static long createdAt(Catalog catalog, String collection) {
     return catalog.revisions().of(existence(collection));
   }
 

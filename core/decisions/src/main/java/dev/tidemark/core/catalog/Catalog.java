@@ -327,7 +327,7 @@ public final class Catalog {
   private void append(CollectionEdit edit, CatalogRecord.Appended record) {
     long change = edit.append(record, age());
     edit.reach(record.sources());
-    receipts.charge(record.collection(), 1);
+    receipts.charge(DraftName.owner(record.collection()), 1);
     receipts.put(record.write().key(), new Receipts.Receipt(record.write().digest(), change));
   }
 
@@ -353,7 +353,8 @@ public final class Catalog {
   /** Spares the records of a seal's way a pass over the collection's pieces. */
   private static boolean mayUnlog(CatalogRecord record, CollectionState before) {
     return switch (record) {
-      case CatalogRecord.NextChosen _, CatalogRecord.Retired _, CatalogRecord.OfTail _ -> false;
+      case CatalogRecord.NextChosen _, CatalogRecord.Retired _ -> false;
+      case CatalogRecord.OfTail _ -> before.draft() != null;
       case CatalogRecord.Promoted _ ->
           before.opening() != null
               || before.waiting().stream()

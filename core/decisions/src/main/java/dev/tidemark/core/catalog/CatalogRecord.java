@@ -143,7 +143,10 @@ public sealed interface CatalogRecord {
   /** A record about a collection's {@link Tail} alone. */
   sealed interface OfTail extends OfCollection {}
 
-  /** Saves a small write under the next number, as a {@link TailEntry}. */
+  /**
+   * Saves a small write under the next number: as a {@link TailEntry}, or in a draft as a waiting
+   * seal of lines.
+   */
   record Appended(
       String collection,
       List<ShardLines> lines,
@@ -187,6 +190,13 @@ public sealed interface CatalogRecord {
       Map<String, Long> sources,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byFilter)
       implements OfTrail {}
+
+  /**
+   * Gives a draft all the entries of its collection's tail that come {@code after} a change.
+   *
+   * @param byFilter whether that is just one, and a delete by filter
+   */
+  record FollowedTail(String collection, long after, boolean byFilter) implements OfTrail {}
 
   /**
    * Lays on a draft's rows its trail's entries, its collection's deleted rows' revisions, or both.

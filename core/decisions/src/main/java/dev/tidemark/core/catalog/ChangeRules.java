@@ -61,7 +61,6 @@ public final class ChangeRules {
         }
         CollectionSpec spec = state.newestSpec();
         checkContents(spec, seal.segments(), spec.allShards(), _ -> false);
-        LogRoom.check(catalog, state, seal);
       }
       case Change.Compact compact when isOfSummary(compact) -> checkSummary(state, compact);
       case Change.Compact compact when amends -> checkOutputs(state, compact);

@@ -7,6 +7,8 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -127,9 +129,20 @@ final class CollectionEdit {
 
   /** Returns the write's number. */
   long append(CatalogRecord.Appended write, long age) {
-    tail = tail.append(++lastChange, lastSeal, age, write);
+    if (draft == null) {
+      tail = tail.append(++lastChange, lastSeal, age, write);
+    } else {
+      trail().changed();
+      addLines(before.newestSpec(), List.of(new TailEntry(0, age, 0, 0, write.lines())));
+    }
     sealed();
     return lastChange;
+  }
+
+  /** Gives a draft, as its own next change, lines that were checked for {@code source}. */
+  void addLines(CollectionSpec source, List<TailEntry> entries) {
+    List<TailEntry> own = entries.stream().map(each -> each.numbered(lastChange + 1)).toList();
+    convert(Transfer.Kind.FOLLOWED, source, List.of(before.cutOf(own)), 0);
   }
 
   void promoteTail(long length, @Nullable List<Copy> leaders) {
@@ -273,6 +286,10 @@ final class CollectionEdit {
 
   /** Gives a draft a write that was built for {@code source}, as its own next change. */
   void follow(CollectionSpec source, List<Segment> write) {
+    if (write.getFirst().origin() == Segment.Origin.LINES) {
+      addLines(source, TailCut.entries(write.getFirst()));
+      return;
+    }
     lastSeal = ++lastChange;
     List<Segment> segments =
         admit(write.stream().map(Segment::content).toList(), Segment.Origin.SEAL);

@@ -1,18 +1,12 @@
 package dev.tidemark.core.catalog;
 
-import dev.tidemark.model.Change;
-import dev.tidemark.model.Content;
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.TidemarkException;
-
 /**
- * Bounds the bytes of small seals that are in the log and not yet in the store. They are on the
- * heap of every coordinator, and in every snapshot. Past a bound a seal must be uploaded first, so
- * while the store is out, writers are refused instead.
+ * Bounds the objects that are in the log and not yet in the store: a draft's small writes, and the
+ * small segments that workers build for it. They are on the heap of every coordinator, and in every
+ * snapshot. Past a bound a write to a draft must be uploaded first.
  *
- * <p>The bound grows with the cell. A fixed one left each of 12,000 collections room for a single
- * seal, so every seal became a job and an upload, and the store fell behind. See {@code
- * LogRoomTest}.
+ * <p>The bound grows with the cell, so that each of many drafts has room for several writes. See
+ * {@code LogRoomTest}.
  */
 public final class LogRoom {
   private static final long POOL_BYTES = 64 << 20;
@@ -38,14 +32,11 @@ public final class LogRoom {
         || (catalog.loggedBytes() > half && bytes > half / catalog.collections().size());
   }
 
-  static void check(Catalog catalog, CollectionState state, Change.Seal seal) {
-    long added = seal.segments().stream().mapToLong(Content::loggedBytes).sum();
+  /** Whether so many more bytes of a collection may be logged. */
+  public static boolean has(Catalog catalog, CollectionState state, long added) {
     long most =
         catalog.loggedBytes() + added > poolBytes(catalog) ? ownBytes(catalog) : COLLECTION_BYTES;
-    if (added > 0 && state.loggedBytes() + added > most) {
-      throw new TidemarkException(
-          ErrorCode.LOG_FULL, "too many rows wait in the log for the store to take them");
-    }
+    return state.loggedBytes() + added <= most;
   }
 
   private static long poolBytes(Catalog catalog) {

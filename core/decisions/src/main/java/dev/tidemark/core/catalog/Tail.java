@@ -21,6 +21,14 @@ public record Tail(
     double measuredRatio) {
   public static final Tail EMPTY = new Tail(List.of(), 0, 0, 0, 0);
 
+  /**
+   * The most heap of one. A new copy is sent the whole tail, and a checkpoint has it as one object.
+   */
+  public static final long MAX_BYTES = 48 << 20;
+
+  /** The most lines that one job takes from a tail. */
+  public static final long JOB_BYTES = 4 << 20;
+
   public Tail {
     entries = TailEntries.of(entries);
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start the collection at that point. With the entries, it says what each line did there.
  * @param source the collection's definition, which reads all the entries
- * @param entries the collection's seals since, in order and under the collection's own numbers
+ * @param entries the collection's writes since, in order and under the collection's own numbers
  * @param carried the entries through this number have become seals of the draft
  * @param overlay null unless they lie on top of the draft's own rows, and can be lifted off again
  * @param missed something else that the collection acknowledged, which cannot be carried over
@@ -48,7 +48,7 @@ public record Trail(
   }
 
   /**
-   * A seal, or a folded run of seals under the number of its last.
+   * A seal, a cut of the tail, or a folded run of those, under the number of its last write.
    *
    * @param byFilter whether it is one delete by filter, which is to run again on the draft's rows
    * @param folded null unless it is a folded run that has such deletes
@@ -129,6 +129,13 @@ public record Trail(
   /** Whether the collection may have let a revision expire by then that the start has not. */
   boolean mayLackExpiries(long age) {
     return age > began + BuildRules.SURE_EPOCHS;
+  }
+
+  /**
+   * The last of the collection's writes that it has. Later ones are all in the collection's tail.
+   */
+  public long through() {
+    return entries.isEmpty() ? start.through() : entries.getLast().through();
   }
 
   public boolean isBehind() {

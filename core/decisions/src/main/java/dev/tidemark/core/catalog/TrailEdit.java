@@ -5,9 +5,11 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param before the draft as it was before the record
  */
 record TrailEdit(CollectionEdit edit, CollectionState before) {
-  /** Bounds what a draft keeps on the coordinators' heaps while no worker folds its trail. */
-  private static final long MAX_LOGGED_BYTES = 16 * LogRoom.COLLECTION_BYTES;
+  /**
+   * Bounds what a draft keeps on the coordinators' heaps while no worker folds its trail. A whole
+   * tail fits.
+   */
+  private static final long MAX_LOGGED_BYTES = Tail.MAX_BYTES * 4 / 3;
 
   /** Each stays in the catalog as a number, and a publish tests every row against it. */
   private static final int MAX_FILTERS = 100_000;
@@ -31,7 +36,8 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
 
   void apply(CatalogRecord.OfTrail record, CollectionState collection, long age) {
     switch (record) {
-      case CatalogRecord.Followed followed -> follow(collection, followed, age);
+      case CatalogRecord.Followed followed -> followSeal(collection, followed, age);
+      case CatalogRecord.FollowedTail followed -> followTail(collection, followed, age);
       case CatalogRecord.Carried carried -> carry(carried, age);
       case CatalogRecord.Lifted _ -> lift();
       case CatalogRecord.Refiltered _ -> edit.refilter();
@@ -43,34 +49,66 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   }
 
   /** Notes the seal that the collection has just saved. */
-  private void follow(CollectionState collection, CatalogRecord.Followed record, long age) {
+  private void followSeal(CollectionState collection, CatalogRecord.Followed record, long age) {
     var seal = (Waiting.Seal) collection.waiting().getLast();
-    Trail trail = edit.draft().trail();
-    if ((trail != null
-            && (trail.entries().size() >= Draft.MAX_WAITING
-                || trail.loggedBytes() >= MAX_LOGGED_BYTES
-                || (record.byFilter() && filtersOn(trail) >= MAX_FILTERS)))
-        || (edit.draft().follows() && before.waiting().size() >= Draft.MAX_WAITING)) {
+    if (isFull(record.byFilter())) {
       edit.set(edit.draft().afterOverrun());
-      return;
-    }
-    if (trail == null) {
+    } else if (edit.draft().trail() == null) {
       edit.advance(record.sources());
       edit.follow(collection.newestSpec(), seal.segments());
-      return;
+    } else {
+      note(collection, seal.number(), seal.segments(), record.byFilter());
+      mirror(record.sources(), age);
     }
+  }
+
+  /** Notes the collection's newest small writes as they are, in runs that one job can build. */
+  private void followTail(CollectionState collection, CatalogRecord.FollowedTail record, long age) {
+    List<TailEntry> left = collection.tail().all().after(record.after());
+    var moved = new HashMap<>(collection.sources());
+    moved.entrySet().removeAll(before.sources().entrySet());
+    if (isFull(record.byFilter())) {
+      edit.set(edit.draft().afterOverrun());
+    } else if (edit.draft().trail() == null) {
+      edit.advance(moved);
+      edit.addLines(collection.newestSpec(), left);
+    } else {
+      while (!left.isEmpty()) {
+        List<TailEntry> run = TailEntry.firstOf(left, Tail.JOB_BYTES);
+        long through = run.getLast().change();
+        note(collection, through, List.of(collection.cutOf(run).segment()), record.byFilter());
+        left = collection.tail().all().after(through);
+      }
+      mirror(moved, age);
+    }
+  }
+
+  private boolean isFull(boolean byFilter) {
+    Trail trail = edit.draft().trail();
+    return (trail != null
+            && (trail.entries().size() >= Draft.MAX_WAITING
+                || trail.loggedBytes() >= MAX_LOGGED_BYTES
+                || (byFilter && filtersOn(trail) >= MAX_FILTERS)))
+        || (edit.draft().follows() && before.waiting().size() >= Draft.MAX_WAITING);
+  }
+
+  private void note(
+      CollectionState collection, long through, List<Segment> segments, boolean byFilter) {
+    Trail trail = trail();
     if (trail.inFormat4() && !collection.newestSpec().hasLayoutOf(trail.source())) {
       trail = trail.withSource(collection.newestSpec(), false);
     }
-    set(
-        trail.with(
-            new Trail.Entry(seal.number(), edit.rename(seal.segments()), record.byFilter(), null)));
+    set(trail.with(new Trail.Entry(through, edit.rename(segments), byFilter, null)));
+  }
+
+  /** A copy that follows takes what was noted at once, with the positions that it has reached. */
+  private void mirror(Map<String, Long> positions, long age) {
     if (edit.draft().mirrors()) {
-      var followed = new HashMap<>(record.sources());
-      followed.keySet().removeAll(trail.ownSources());
+      var followed = new HashMap<>(positions);
+      followed.keySet().removeAll(trail().ownSources());
       edit.advance(followed);
       carryEntries(trail().notCarried(), null, age);
-      if (trail.inFormat4()) {
+      if (trail().inFormat4()) {
         edit.markFollowed(Followed.moving(followed.keySet(), before.sources()));
       }
     }
@@ -190,7 +228,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     return entry.segments().stream()
         .allMatch(
             segment ->
-                segment.origin() == Segment.Origin.SEAL
+                segment.origin() != Segment.Origin.FOLD
                     && ((draft.isUnchangedCopy()
                             && (judgesAlike || segment.content().editCount() == 0))
                         || !draft.needsRowsFor(segment.content())));

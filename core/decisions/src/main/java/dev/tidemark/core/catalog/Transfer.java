@@ -26,7 +26,10 @@ public record Transfer(
     EDITION,
     /** They are all the rows of one shard, to be rewritten for a draft's definition. */
     COPY,
-    /** They are one write, to be rewritten line for line for a draft's definition. */
+    /**
+     * They are writes to be rewritten line for line for a draft's definition. Its own small writes
+     * wait as such.
+     */
     FOLLOWED,
     /** They are writes of which a draft is to get the lines that took effect in its collection. */
     CARRIED,

@@ -172,7 +172,7 @@ public final class ViewKeeper<S> {
           obey(command);
         }
       }
-      case ToPeer.Work _, ToPeer.Rules _, ToPeer.Prefetch _ -> {}
+      case ToPeer.Work _, ToPeer.Prefetch _ -> {}
     }
   }
 

@@ -2,7 +2,12 @@ package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.LogRoom;
+import dev.tidemark.core.catalog.Tail;
 import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.planner.draft.Drafts;
+import dev.tidemark.core.planner.draft.HeldWrites;
+import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -15,13 +20,11 @@ import dev.tidemark.model.TidemarkException;
 import java.util.Optional;
 
 /**
- * Saves small writes as tail entries, exactly once. It says which of them must be built as seals
- * instead.
+ * Saves small writes as lines in the log, exactly once: in a collection's tail, or in a draft as a
+ * seal that a worker has yet to build. One whose exact size decides whether it fits must be built
+ * first.
  */
-record Appends(PlannerState planner, Tails tails) {
-
-  /** A new copy is sent the whole tail, and a checkpoint has it as one object. */
-  private static final long MAX_COLLECTION_BYTES = 48 << 20;
+record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
 
   /** The last part in so many of each room is for deletes. */
   private static final int DELETES_SHARE = 16;
@@ -44,9 +47,8 @@ record Appends(PlannerState planner, Tails tails) {
           ErrorCode.CONFLICT, "these lines were checked for another definition");
     }
     Submissions.requireMatchedInEdition(state, call.write());
-    if (needsSegments(runtime)) {
-      throw sealInstead();
-    }
+    drafts.trails().checkingWrite(runtime);
+    HeldWrites.requireNoStalledSwitch(runtime);
     boolean onlyDeletes = true;
     boolean patches = false;
     for (ShardLines lines : call.lines()) {
@@ -57,32 +59,48 @@ record Appends(PlannerState planner, Tails tails) {
         .ifPresent(why -> Submissions.refuse(runtime, why));
     var entry =
         new TailEntry(0, 0, 0, patches ? runtime.footprint().patchCharge() : 0, call.lines());
+    if (runtime.replicas().isDraft()) {
+      saveInDraft(runtime, call, entry);
+    } else {
+      saveInTail(runtime, call, entry, onlyDeletes);
+    }
+    runtime.compaction().sealed(0);
+    runtime.dropGuard().written();
+    return new Call.Saved(runtime.state().counters().change(), false);
+  }
+
+  private void saveInTail(
+      CollectionRuntime runtime, Call.Append call, TailEntry entry, boolean onlyDeletes) {
     requireRoomInLog(runtime, entry.heapBytes(), onlyDeletes);
     if (!runtime.gate().admit(call.write().key(), entry, onlyDeletes)) {
       throw sealInstead();
     }
-    runtime.replicas().record(CallRules.appended(spec, call, entry.patchCharge()));
-    runtime.compaction().sealed(0);
+    record(runtime, call, entry);
     runtime.jobs().flushes().appended();
-    runtime.dropGuard().written();
     tails.appended(runtime);
-    return new Call.Saved(runtime.state().counters().change(), false);
+    drafts.feed().appended(runtime, call.write().byFilter());
   }
 
-  /**
-   * Drafts take their collection's writes as segments, and a switch or a drop holds back only
-   * seals.
-   */
-  private boolean needsSegments(CollectionRuntime runtime) {
-    return runtime.replicas().isDraft()
-        || runtime.state().opening() != null
-        || runtime.dropGuard().holdsWrites()
-        || !planner.catalog().draftsOf(runtime.name()).isEmpty();
+  private void saveInDraft(CollectionRuntime draft, Call.Append call, TailEntry entry) {
+    if (!LogRoom.has(planner.catalog(), draft.state(), entry.heapBytes())) {
+      throw sealInstead();
+    }
+    drafts.trails().writing(draft);
+    record(draft, call, entry);
+    drafts.trails().refilter(draft, call.write());
+    draft.replicas().wakeAtNextTick();
+    jobs.review(draft.jobs());
+  }
+
+  private static void record(CollectionRuntime runtime, Call.Append call, TailEntry entry) {
+    runtime
+        .replicas()
+        .record(CallRules.appended(runtime.state().spec(), call, entry.patchCharge()));
   }
 
   private void requireRoomInLog(CollectionRuntime runtime, long bytes, boolean onlyDeletes) {
     long all = planner.settings().tailBytes();
-    long own = MAX_COLLECTION_BYTES;
+    long own = Tail.MAX_BYTES;
     long has = runtime.state().tail().all().heapBytes() + bytes;
     long allHave = planner.catalog().tailBytes() + bytes;
     if (!onlyDeletes) {

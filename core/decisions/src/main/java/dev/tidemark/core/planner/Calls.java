@@ -89,13 +89,13 @@ final class Calls {
           new TidemarkException(ErrorCode.OVERLOADED, "the coordinator's log is not keeping up"));
       return;
     }
-    if (call instanceof Call.Submit write
-        && runtimes
-            .find(write.collection())
-            .filter(it -> drafts.heldWrites().holdsBack(it, write, () -> handle(call, responder)))
-            .isPresent()) {
+    if (runtimes
+        .find(Call.collectionOf(call))
+        .filter(it -> drafts.heldWrites().holdsBack(it, call, () -> handle(call, responder)))
+        .isPresent()) {
       return;
     }
+    drafts.feed().before(call, isRead(call));
     Consumer<Runnable> hold =
         isRead(call) ? planner.output()::answerRead : planner.output()::answer;
     Consumer<Object> reply =

@@ -95,8 +95,8 @@ public final class Planner {
     listings = new Listings(state, runtimes, statuses, io);
     lifecycle = new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings);
 
-    drafts = new Drafts(state, runtimes, statuses, jobs, lifecycle::drop);
     tails = new Tails(state, runtimes, sessions);
+    drafts = new Drafts(state, runtimes, statuses, jobs, tails, lifecycle::drop);
     tailReads = new TailReads(state, tails);
     calls =
         new Calls(
@@ -108,7 +108,7 @@ public final class Planner {
             drafts,
             new Membership(state, ledgers),
             jobs.held(),
-            new Appends(state, tails),
+            new Appends(state, tails, drafts, jobs),
             tailReads);
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);
   }

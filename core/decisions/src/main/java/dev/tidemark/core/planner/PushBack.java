@@ -4,13 +4,12 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaSet;
-import dev.tidemark.model.Content;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Says which collections' writers must wait, so that nothing is taken on that cannot be finished. A
- * worker that has been refused asks before it builds the next write.
+ * worker asks before it builds a write.
  */
 final class PushBack {
   /** Writers are slowed once a few seals wait, and the oldest has for this long. */
@@ -54,14 +53,8 @@ final class PushBack {
     return isInDebt(runtime, Compaction.MAX_DEBT) ? Optional.of(inDebt(runtime)) : Optional.empty();
   }
 
-  /** A seal that is in the log cost little to build, and its refusal is what warns the worker. */
-  static Optional<String> whenBuilt(
-      CollectionRuntime runtime, List<Content> segments, boolean onlyDeletes) {
-    if (!onlyDeletes
-        && segments.getFirst().loggedBytes() > 0
-        && beforeBuilding(runtime).isPresent()) {
-      return beforeBuilding(runtime);
-    }
+  /** The same for one that is built. */
+  static Optional<String> whenBuilt(CollectionRuntime runtime, boolean onlyDeletes) {
     if (hasTooMany(runtime.replicas(), onlyDeletes)) {
       return Optional.of(waiting(runtime));
     }

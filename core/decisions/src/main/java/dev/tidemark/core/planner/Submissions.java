@@ -27,14 +27,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
 
   Call.Saved submit(CollectionRuntime runtime, Call.Submit call) {
     call.writes().forEach(write -> uploads.ended(call.collection(), write));
-    try {
-      return runtime.gate().notingBacklog(() -> saveForAnyAttempt(runtime, call));
-    } catch (TidemarkException why) {
-      if (why.code() == ErrorCode.LOG_FULL) {
-        call.writes().forEach(write -> uploads.begun(call.collection(), write));
-      }
-      throw why;
-    }
+    return runtime.gate().notingBacklog(() -> saveForAnyAttempt(runtime, call));
   }
 
   private Call.Saved saveForAnyAttempt(CollectionRuntime runtime, Call.Submit call) {
@@ -64,8 +57,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
     if (call.change() instanceof Change.Seal(List<Content> segments)) {
       Intake intake = Intake.of(segments, call.writes());
       HeldWrites.requireNoStalledSwitch(runtime);
-      PushBack.whenBuilt(runtime, segments, intake != Intake.ROWS)
-          .ifPresent(why -> refuse(runtime, why));
+      PushBack.whenBuilt(runtime, intake != Intake.ROWS).ifPresent(why -> refuse(runtime, why));
       if (state.draft() == null) {
         runtime
             .gate()
@@ -85,7 +77,9 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
       refuse(runtime, PushBack.waiting(runtime));
     }
     superseded.forEach(runtime.losses()::discard);
-    trails.saving(runtime, call);
+    if (call.change() instanceof Change.Seal) {
+      trails.writing(runtime);
+    }
     runtime.save(saved);
     trails.saved(runtime, state, call, saved.sources());
     runtime.saved(call.change());
@@ -115,10 +109,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
         uploads.begun(call.collection(), call.write());
       }
     }
-    return new Call.Admitted(
-        earlier.orElse(null),
-        runtime.compaction().rules(),
-        CallRules.createdAt(planner.catalog(), runtime.name()));
+    return new Call.Admitted(earlier.orElse(null), runtime.compaction().rules());
   }
 
   /**

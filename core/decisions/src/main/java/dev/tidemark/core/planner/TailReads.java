@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -65,10 +66,11 @@ final class TailReads {
   /** Runs {@code answer} once current's segments have all the writes that are in service now. */
   void whenFlushed(CollectionRuntime runtime, Runnable answer, Consumer<TidemarkException> late) {
     long length = runtime.state().tail().length();
+    long saved = runtime.state().counters().change();
     BooleanSupplier isReady =
         () -> {
           TailSpan span = runtime.state().current().tail();
-          return span.flushed() >= length && !span.hasEntries();
+          return span.flushed() >= length && !span.hasEntries() && !awaitsOwnLines(runtime, saved);
         };
     if (!isReady.getAsBoolean()) {
       runtime.jobs().flushes().want();
@@ -89,6 +91,16 @@ final class TailReads {
                         + " are in no segment yet; that needs a worker and the store"));
           }
         });
+  }
+
+  /** Whether a draft's small write up to this change is the next to be built. */
+  private static boolean awaitsOwnLines(CollectionRuntime runtime, long change) {
+    Conversions conversions = runtime.jobs().conversions();
+    return !conversions.failsForGood()
+        && conversions
+            .oldest()
+            .filter(seal -> seal.hasCut() && seal.number() <= change)
+            .isPresent();
   }
 
   private void await(

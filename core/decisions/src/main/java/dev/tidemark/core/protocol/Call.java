@@ -337,7 +337,7 @@ public sealed interface Call<R> {
           RowLayout.of(spec));
     }
 
-    /** Whether it saves a write whose objects are in the store, and not in the log. */
+    /** Whether it saves a write, whose objects are in the store by now. */
     public boolean isOfUploadedWrite() {
       return !writes.isEmpty()
           && (external || !change.objects().stream().allMatch(StoredObject::inLog));
@@ -458,12 +458,8 @@ public sealed interface Call<R> {
     }
   }
 
-  /**
-   * A write may be built, unless it is {@code saved} already.
-   *
-   * @param createdAt a token below this revision is from before the collection, and is refused
-   */
-  record Admitted(@Nullable Saved saved, BuildRules rules, long createdAt) {}
+  /** A write may be built, unless it is {@code saved} already. */
+  record Admitted(@Nullable Saved saved, BuildRules rules) {}
 
   /**
    * A saved change.

@@ -77,8 +77,6 @@ public sealed interface Job {
    * @param cut the file name of the {@link TailCut} that has them, or null if the tail itself does
    */
   record Flush(BuildRules rules, List<TailEntry> entries, @Nullable String cut) implements Job {
-    /** The most lines that one takes from a tail. A cut is built whole. */
-    public static final long MAX_BYTES = 4 << 20;
 
     @Override
     public boolean quick() {
@@ -168,7 +166,8 @@ public sealed interface Job {
      */
     public boolean staysInLog(long length) {
       long logged = inputs.stream().mapToLong(piece -> piece.content().loggedBytes()).sum();
-      return !whole && length <= Math.min(2 * logged, MAX_LOGGED_BYTES);
+      boolean indexes = inputs.stream().anyMatch(Piece::isCut);
+      return !whole && length <= MAX_LOGGED_BYTES && (indexes || length <= 2 * logged);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.tidemark.core.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
@@ -76,9 +75,6 @@ public sealed interface ToPeer {
 
   /** Gives a worker a job. It ignores one that it has been given already. */
   record Work(long term, long id, Job job) implements ToPeer {}
-
-  /** Tells a worker how a collection's seals are built from now on. It is only a hint. */
-  record Rules(BuildRules rules) implements ToPeer {}
 
   /**
    * Names objects that a node will be told to load once it has the room, in that order. It may

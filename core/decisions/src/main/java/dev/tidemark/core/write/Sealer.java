@@ -1,32 +1,24 @@
 package dev.tidemark.core.write;
 
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.model.WriteToken;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * Saves writes: parse, build, submit. Any thread may use it.
+ * Saves a write as a seal: ask, parse, build, upload, submit. Any thread may use it.
  *
- * <p>A small write is built with the rules that were last heard, shares its seal with its
- * neighbours, and goes into the log. A large one asks the catalog first, and is uploaded. Whatever
- * goes wrong, the catalog has the last word: a write that is refused asks it for the rules again,
- * and is built again if they have changed.
+ * <p>Whatever goes wrong, the catalog has the last word: a write that is refused asks it for the
+ * rules again, and is built again if they have changed.
  *
  * @param <W> a write
  * @param <R> its rows
  */
 public final class Sealer<W extends Write, R extends Write.Rows> {
-  /** Rows of up to this much JSON go into the log. See journal/small-seals-in-the-log.md. */
+  /** A write of up to this much JSON is for the {@link TailWriter}. */
   public static final int SMALL_BYTES = 128 << 10;
 
   private static final int MAX_TRIES = 3;
@@ -37,64 +29,20 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
 
     void parse(BuildRules rules, W write, Outcome<R> outcome);
 
-    /** Builds one seal. Its objects are uploaded, unless they are to be {@code logged}. */
-    void build(BuildRules rules, List<R> rows, boolean logged, Outcome<Change> outcome);
+    /** Builds one seal, and uploads its objects. */
+    void build(BuildRules rules, R rows, Outcome<Change> outcome);
 
     void submit(Call.Submit call, Outcome<Call.Saved> outcome);
   }
 
-  /** Only decides how long writes wait for each other. */
-  public interface Clock {
-    long nowMicros();
-
-    void after(long delayMicros, Runnable task);
-  }
-
-  /**
-   * One try at a write.
-   *
-   * @param again starts it over with other rules
-   */
-  record Parsed<W extends Write, R extends Write.Rows>(
-      W write, BuildRules rules, R rows, Outcome<Call.Saved> outcome, Consumer<BuildRules> again) {}
-
   private final Io<W, R> io;
-  private final GroupCommit<W, R> groups;
 
-  /** What the catalog last said of each collection. */
-  private final Map<String, Call.Admitted> known = new ConcurrentHashMap<>();
-
-  public Sealer(Io<W, R> io, Clock clock) {
-    this.groups = new GroupCommit<>(clock, this::saveGroup);
+  public Sealer(Io<W, R> io) {
     this.io = io;
   }
 
-  /** Forgets rules that were heard long ago, and so those of dropped collections. */
-  public void epochIs(long epoch) {
-    known.values().removeIf(last -> last.rules().uploadEpoch() < epoch - Catalog.OPEN_EPOCHS);
-  }
-
-  /** Takes news of a collection's rules, if it has had writes to that very collection. */
-  public void rulesAre(BuildRules rules) {
-    known.computeIfPresent(
-        rules.spec().name(),
-        (_, last) ->
-            last.rules().spec().id() == rules.spec().id()
-                ? new Call.Admitted(null, rules, last.createdAt())
-                : last);
-  }
-
   public void seal(W write, Outcome<Call.Saved> outcome) {
-    Call.Admitted last = known.get(write.collection());
-    WriteToken token = write.identity().token();
-    // A token that is bound to be refused would spoil the seal that it shared.
-    if (last == null
-        || write.bytes() > SMALL_BYTES
-        || (token != null && token.revision() < last.createdAt())) {
-      admit(write, outcome, rules -> attempt(write, rules, 1, outcome));
-    } else {
-      attempt(write, last.rules(), 1, outcome);
-    }
+    admit(write, outcome, rules -> attempt(write, rules, 1, outcome));
   }
 
   private void admit(W write, Outcome<Call.Saved> outcome, Consumer<BuildRules> then) {
@@ -102,7 +50,6 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
         new Call.Admit(write.collection(), write.identity(), write.bytes()),
         new Outcome<>(
             admitted -> {
-              known.put(write.collection(), admitted);
               if (admitted.saved() != null) {
                 outcome.done().accept(admitted.saved());
               } else {
@@ -113,33 +60,20 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
   }
 
   private void attempt(W write, BuildRules rules, int tries, Outcome<Call.Saved> outcome) {
-    Consumer<TidemarkException> refused =
-        why -> {
-          if (why.code().retryable() || why.freshToken() != null) {
-            outcome.refused().accept(why);
-          } else {
-            admit(write, outcome, fresh -> retry(write, rules, fresh, tries, why, outcome));
-          }
-        };
+    var retrying =
+        new Outcome<>(
+            outcome.done(),
+            why -> {
+              if (why.code().retryable() || why.freshToken() != null) {
+                outcome.refused().accept(why);
+              } else {
+                admit(write, outcome, fresh -> retry(write, rules, fresh, tries, why, outcome));
+              }
+            });
     io.parse(
         rules,
         write,
-        new Outcome<>(
-            rows -> {
-              var parsed =
-                  new Parsed<>(
-                      write,
-                      rules,
-                      rows,
-                      new Outcome<>(outcome.done(), refused),
-                      fresh -> attempt(write, fresh, tries, outcome));
-              if (write.bytes() <= SMALL_BYTES) {
-                groups.add(parsed);
-              } else {
-                save(List.of(parsed), false, parsed.outcome());
-              }
-            },
-            refused));
+        new Outcome<>(rows -> save(write, rules, rows, retrying), retrying.refused()));
   }
 
   /** The rules may have had a dropped collection, old settings, or an epoch that has closed. */
@@ -165,106 +99,22 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
     }
   }
 
-  /**
-   * One write can get a whole group refused, so each then goes alone. That is safe even if the
-   * group may yet be saved: the catalog takes whichever comes first, and knows the other by its
-   * key.
-   */
-  private void saveGroup(List<Parsed<W, R>> group, Runnable ended) {
-    var wanted = new ArrayList<Parsed<W, R>>(group.size());
-    for (Parsed<W, R> each : group) {
-      if (each.write().isAbandoned()) {
-        each.outcome().refused().accept(abandoned());
-      } else {
-        wanted.add(each);
-      }
-    }
-    if (wanted.isEmpty()) {
-      ended.run();
+  private void save(W write, BuildRules rules, R rows, Outcome<Call.Saved> outcome) {
+    if (write.isAbandoned()) {
+      outcome
+          .refused()
+          .accept(
+              new TidemarkException(
+                  ErrorCode.UNAVAILABLE, "the node that sent the write has gone"));
       return;
     }
-    save(
-        wanted,
-        true,
-        new Outcome<>(
-            saved -> {
-              wanted.forEach(each -> each.outcome().done().accept(saved));
-              ended.run();
-            },
-            why -> {
-              Runnable apart =
-                  () -> {
-                    for (Parsed<W, R> each : wanted) {
-                      if (wanted.size() == 1 || why.code().retryable()) {
-                        each.outcome().refused().accept(why);
-                      } else {
-                        save(List.of(each), true, each.outcome());
-                      }
-                    }
-                    ended.run();
-                  };
-              if (why.code() == ErrorCode.CONFLICT) {
-                startOverIfPublished(wanted, ended, apart);
-              } else {
-                apart.run();
-              }
-            }));
-  }
-
-  /**
-   * After a publish or rollback, a refused group is built again with all that wait behind it. Each
-   * write would otherwise find out for itself, through two more refusals. See {@code SealerTest}.
-   */
-  private void startOverIfPublished(List<Parsed<W, R>> group, Runnable ended, Runnable otherwise) {
-    CollectionSpec used = group.getFirst().rules().spec();
-    admit(
-        group.getFirst().write(),
-        new Outcome<>(_ -> otherwise.run(), _ -> otherwise.run()),
-        fresh -> {
-          if (fresh.spec().id() != used.id() || fresh.spec().edition() <= used.edition()) {
-            otherwise.run();
-            return;
-          }
-          List<Parsed<W, R>> behind = groups.withdraw(used.id());
-          group.forEach(each -> each.again().accept(fresh));
-          behind.forEach(each -> each.again().accept(fresh));
-          ended.run();
-        });
-  }
-
-  private void save(List<Parsed<W, R>> writes, boolean logged, Outcome<Call.Saved> outcome) {
-    if (writes.stream().allMatch(each -> each.write().isAbandoned())) {
-      outcome.refused().accept(abandoned());
-      return;
-    }
-    BuildRules rules = writes.getFirst().rules();
-    List<Call.Write> identities = writes.stream().map(each -> each.write().identity()).toList();
-    Consumer<TidemarkException> refused =
-        why -> {
-          if (why.code() == ErrorCode.BACKLOG) {
-            known.remove(rules.spec().name()); // So the writes after it ask before they are built.
-          }
-          if (logged && why.code() == ErrorCode.LOG_FULL) {
-            save(writes, false, outcome);
-          } else {
-            outcome.refused().accept(why);
-          }
-        };
-    boolean drops =
-        !rules.keepsDeletes() && writes.stream().anyMatch(each -> each.rows().rewritesDeleted());
+    boolean drops = !rules.keepsDeletes() && rows.rewritesDeleted();
     Consumer<Change> submit =
         seal ->
             io.submit(
-                Call.Submit.of(rules.spec(), identities, seal, false).droppingDeletes(drops),
-                new Outcome<>(outcome.done(), refused));
-    io.build(
-        rules,
-        writes.stream().map(Parsed::rows).toList(),
-        logged,
-        new Outcome<>(submit, outcome.refused()));
-  }
-
-  private static TidemarkException abandoned() {
-    return new TidemarkException(ErrorCode.UNAVAILABLE, "the node that sent the write has gone");
+                Call.Submit.of(rules.spec(), List.of(write.identity()), seal, false)
+                    .droppingDeletes(drops),
+                outcome);
+    io.build(rules, rows, new Outcome<>(submit, outcome.refused()));
   }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.core.write;
 
 import dev.tidemark.core.protocol.Call;
-import java.util.List;
 
 /** A batch of rows, as a worker has it before it is parsed. */
 public interface Write {
@@ -17,12 +16,6 @@ public interface Write {
 
   /** A write's body, parsed. */
   interface Rows {
-    List<String> ids();
-
-    boolean onlyDeletes();
-
-    /** Whether any line has a revision or a condition, or is a patch. */
-    boolean hasEdits();
 
     /** Whether it deletes a row and then writes it again. */
     default boolean rewritesDeleted() {

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -66,6 +67,9 @@ class LogRoomTest {
   }
 
   private void log(String name, int bytes) {
+    if (!LogRoom.has(rig.log, rig.state(name), bytes)) {
+      throw new TidemarkException(ErrorCode.LOG_FULL, "no room");
+    }
     rig.call(rig.submit(name, rig.loggedSeal(name, 0, bytes)));
   }
 }

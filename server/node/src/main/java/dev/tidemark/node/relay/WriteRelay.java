@@ -36,9 +36,6 @@ public final class WriteRelay {
   private static final long TIMEOUT_MS = 120_000;
   private static final long HEDGE_MS = 1_000;
 
-  /** A worker that is getting answers from the catalog is given this many times as long. */
-  private static final int BUSY_PATIENCE = 10;
-
   /** A worker builds at least this much a millisecond, so a large body is given longer. */
   private static final long BYTES_PER_MS = 500;
 
@@ -104,7 +101,8 @@ public final class WriteRelay {
   private CompletableFuture<Long> seal(
       String collection, String key, Lines rows, WriteToken token) {
     var seal = new WorkerProtocol.Seal(collection, key, token, rows);
-    // A collection's small writes all go to one worker, where they can share a seal.
+
+    // A collection's small seals keep to one worker, whose share for it then bounds them.
     int turn =
         rows.body().length <= Sealer.SMALL_BYTES
             ? collection.hashCode()
@@ -179,15 +177,15 @@ public final class WriteRelay {
               return Outcomes.map(
                   call.apply(worker), reply -> note(received, firstAt, sentAt, reply));
             },
-            new Patience(hedgeMs, BUSY_PATIENCE * hedgeMs),
+            new Patience(hedgeMs, hedgeMs),
             ErrorCode::leavesDoubt);
-    // A write that is uploaded may be stuck on the store, of which a probe says nothing.
-    boolean logged = received.bytes() > 0 && received.bytes() <= Sealer.SMALL_BYTES;
-    return Race.change(
-        wire, workers, order, rules, worker -> isBusy(worker).thenApply(busy -> busy && logged));
+    return Race.change(wire, workers, order, rules, this::isBusy);
   }
 
-  /** All the writes that wait for one worker share a probe. */
+  /**
+   * No worker counts as merely busy, since an upload may be stuck on the store. All the writes that
+   * wait for one share a probe.
+   */
   private CompletableFuture<Boolean> isBusy(String worker) {
     long nowMs = wire.nowMs();
     Probed last = probes.get(worker);
@@ -195,9 +193,7 @@ public final class WriteRelay {
       probes.values().removeIf(each -> nowMs - each.atMs() >= HEDGE_MS);
       last =
           new Probed(
-              nowMs,
-              wire.call(worker, WorkerProtocol.STALLED_MS, true, HEDGE_MS)
-                  .thenApply(stalledMs -> stalledMs < HEDGE_MS / 4));
+              nowMs, wire.call(worker, WorkerProtocol.PING, true, HEDGE_MS).thenApply(_ -> false));
       probes.put(worker, last);
     }
     return last.busy();

@@ -133,11 +133,6 @@ public final class CoordinatorLink implements AutoCloseable {
     return leaderInTouch() != null;
   }
 
-  /** For how long calls have waited for the leader with none of them answered. */
-  public long stalledMs() {
-    return calls.stalledMs();
-  }
-
   private @Nullable String leaderInTouch() {
     Lead known = lead;
     return known != null

@@ -39,9 +39,6 @@ final class LeaderCalls {
   private final Supplier<Optional<String>> absentMembers;
   private final Shares places = new Shares(MAX_CALLS);
 
-  /** Since when calls have waited with none answered, or null. */
-  private volatile @Nullable Long waitingSinceNanos;
-
   /** Confined to the event loop, as is every method but {@link #call}. */
   private final Set<Retried<?>> calls = new LinkedHashSet<>();
 
@@ -74,12 +71,6 @@ final class LeaderCalls {
       }
     }
     return retried.result;
-  }
-
-  /** For how long calls have waited with none answered. Any thread may ask. */
-  long stalledMs() {
-    Long since = waitingSinceNanos;
-    return since == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
   }
 
   void leaderChanged() {
@@ -118,9 +109,7 @@ final class LeaderCalls {
 
     void start(long timeoutMs) {
       this.timeoutMs = timeoutMs;
-      if (calls.isEmpty()) {
-        waitingSinceNanos = System.nanoTime();
-      }
+
       calls.add(this);
       deadline =
           loop.schedule(
@@ -167,7 +156,7 @@ final class LeaderCalls {
                   (reply, failure) -> {
                     if (failure != null) {
                       failed(attempt, Failures.refusal(failure));
-                    } else if (answered()) {
+                    } else if (finish()) {
                       result.complete(reply);
                     }
                   });
@@ -199,7 +188,7 @@ final class LeaderCalls {
     }
 
     private void refuse(TidemarkException refusal) {
-      if (answered()) {
+      if (finish()) {
         result.completeExceptionally(refusal);
       }
     }
@@ -221,18 +210,11 @@ final class LeaderCalls {
       }
     }
 
-    private boolean answered() {
-      waitingSinceNanos = calls.isEmpty() ? null : System.nanoTime();
-      return finish();
-    }
-
     private boolean finish() {
       if (!calls.remove(this)) {
         return false;
       }
-      if (calls.isEmpty()) {
-        waitingSinceNanos = null;
-      }
+
       places.release(Call.collectionOf(call), 1);
       Objects.requireNonNull(deadline).cancel(false);
       callOff();

@@ -26,11 +26,8 @@ public final class WorkerProtocol {
   public static final Method<External, Sealed> SUBMIT =
       Method.of(21, External.class, Sealed.class).asWatched();
 
-  /**
-   * Takes any value, and answers with {@link CoordinatorLink#stalledMs}. That tells a worker that
-   * is busy from one that is stuck.
-   */
-  public static final Method<Boolean, Long> STALLED_MS = Method.of(28, Boolean.class, Long.class);
+  /** Any answer shows that a worker is neither paused nor cut off. */
+  public static final Method<Boolean, Boolean> PING = Method.of(28, Boolean.class, Boolean.class);
 
   /**
    * A batch of rows.

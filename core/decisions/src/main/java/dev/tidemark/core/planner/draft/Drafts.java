@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
@@ -43,6 +44,7 @@ public final class Drafts {
   private final Statuses statuses;
   private final Checkpoints checkpoints;
   private final Trails trails;
+  private final TrailFeed feed;
   private final Publishes publishes;
   private final Rollbacks rollbacks;
   private final HeldWrites heldWrites = new HeldWrites(this::publishHolds);
@@ -57,6 +59,7 @@ public final class Drafts {
       Runtimes runtimes,
       Statuses statuses,
       Jobs jobs,
+      Tails tails,
       Consumer<CollectionRuntime> drop) {
     this.planner = planner;
     this.runtimes = runtimes;
@@ -64,9 +67,19 @@ public final class Drafts {
     this.drop = drop;
     this.checkpoints = new Checkpoints(planner, runtimes);
     this.trails = new Trails(planner, runtimes);
-    this.publishes = new Publishes(trails, checkpoints, jobs, drop);
+    this.feed = new TrailFeed(planner, runtimes, trails);
+    this.publishes = new Publishes(trails, feed, checkpoints, jobs, tails, drop);
     this.rollbacks = new Rollbacks(planner, runtimes, checkpoints, drop);
-    runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(unloaded::watch);
+    runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(this::watch);
+  }
+
+  private void watch(CollectionRuntime draft) {
+    unloaded.watch(draft);
+    feed.watch(draft);
+  }
+
+  public TrailFeed feed() {
+    return feed;
   }
 
   public Checkpoints checkpoints() {
@@ -125,9 +138,13 @@ public final class Drafts {
   /** Tries the waiting calls again. */
   public void advance() {
     upgradeOnce();
-    trails.advance();
-    if (planner.now() - tickedAt >= Timing.TICK_MS) {
+    boolean ticks = planner.now() - tickedAt >= Timing.TICK_MS;
+    if (ticks) {
       tickedAt = planner.now();
+      feed.tick();
+    }
+    trails.advance();
+    if (ticks) {
       unloaded.tick();
     }
     if (!pending.isEmpty()) {
@@ -153,7 +170,7 @@ public final class Drafts {
   private void begin(CatalogRecord.Drafted record) {
     planner.record(record);
     CollectionRuntime draft = runtimes.add(record.spec().name());
-    unloaded.watch(draft);
+    watch(draft);
     draft.replicas().wake();
   }
 
@@ -173,6 +190,7 @@ public final class Drafts {
       waiting.outcome.refused().accept(refusal);
     }
     pending.remove(waiting);
+    publishes.ended(waiting);
   }
 
   /** The reply, or null if there is none yet. */

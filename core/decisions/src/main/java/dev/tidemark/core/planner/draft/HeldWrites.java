@@ -32,9 +32,16 @@ public final class HeldWrites {
   }
 
   /** Whether a write must wait. If so, {@code resume} is run once it need not. */
-  public boolean holdsBack(CollectionRuntime collection, Call.Submit write, Runnable resume) {
-    return write.change() instanceof Change.Seal
-        && write.edition() == collection.state().newestSpec().edition()
+  public boolean holdsBack(CollectionRuntime collection, Call<?> call, Runnable resume) {
+    long edition = collection.state().newestSpec().edition();
+    boolean writes =
+        switch (call) {
+          case Call.Append append -> append.edition() == edition;
+          case Call.Submit submit ->
+              submit.change() instanceof Change.Seal && submit.edition() == edition;
+          default -> false;
+        };
+    return writes
         && holds(collection)
         && held.computeIfAbsent(collection, _ -> new ArrayList<>()).add(resume);
   }

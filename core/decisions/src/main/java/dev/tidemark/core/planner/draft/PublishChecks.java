@@ -78,7 +78,11 @@ record PublishChecks(Call.Publish call, CollectionRuntime collection, Collection
     Long counted = Statuses.rows(runtime);
     return counted != null
         ? counted
-        : segments(runtime).mapToLong(content -> content.rowCount() - content.deleteCount()).sum();
+        : segments(runtime).mapToLong(content -> content.rowCount() - content.deleteCount()).sum()
+            + runtime.state().tail().served().stream()
+                .flatMap(entry -> entry.lines().stream())
+                .mapToLong(lines -> lines.rows() - lines.deletes())
+                .sum();
   }
 
   private static long bytes(CollectionRuntime runtime) {

@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Beside a stream of writes a draft nearly always has a few left to convert. A publish has them
  * converted as they come, and takes the first moment with none left. If the writes leave no such
  * gap, the next ones wait for one job. Writes that were built for the old edition are then refused,
- * and their worker builds them again.
+ * and are checked or built again.
  *
  * <p>The reply's counts are the nodes', and are exact only if they serve every saved write. A
  * publish seeks such a moment in the same way, but goes on without the counts if the nodes are too
@@ -48,6 +49,8 @@ final class Publishes {
   private static final long MAX_HOLD_MS = 10_000;
 
   private final Trails trails;
+  private final TrailFeed feed;
+  private final Tails tails;
   private final Checkpoints checkpoints;
   private final Jobs jobs;
   private final Consumer<CollectionRuntime> drop;
@@ -55,8 +58,19 @@ final class Publishes {
   /** Each collection's last publish, for a repeat of its call. */
   private final Map<CollectionRuntime, Call.Published> last = new HashMap<>();
 
-  Publishes(Trails trails, Checkpoints checkpoints, Jobs jobs, Consumer<CollectionRuntime> drop) {
+  /** The publishes that wait for the nodes to count their collections' rows. */
+  private final Map<Pending, CollectionRuntime> counting = new HashMap<>();
+
+  Publishes(
+      Trails trails,
+      TrailFeed feed,
+      Checkpoints checkpoints,
+      Jobs jobs,
+      Tails tails,
+      Consumer<CollectionRuntime> drop) {
     this.trails = trails;
+    this.feed = feed;
+    this.tails = tails;
     this.checkpoints = checkpoints;
     this.jobs = jobs;
     this.drop = drop;
@@ -74,6 +88,14 @@ final class Publishes {
     }
   }
 
+  /** A call has had its answer. */
+  void ended(Pending call) {
+    CollectionRuntime collection = counting.remove(call);
+    if (collection != null) {
+      tails.count(collection, false);
+    }
+  }
+
   Call.Published reply(CollectionRuntime collection, long change) {
     Call.Published known = last.get(collection);
     return known != null && known.change() == change
@@ -86,16 +108,25 @@ final class Publishes {
     Conversions conversions = draft.jobs().conversions();
     long now = draft.replicas().now();
     checks.checkAtOnce();
+    if (waiting.holds || conversions.oldest().isEmpty()) {
+      feed.catchUp(draft);
+    }
+    counting.put(waiting, checks.collection());
+    tails.count(checks.collection(), true);
     boolean prepared = trails.prepare(draft, checks.call().discardChanges());
     checks.checkAtOnce(); // The collection's definition may only now have been found to conflict.
     Waiting.Seal oldest = conversions.oldest().orElse(null);
     if (prepared && Drafts.isServed(draft)) {
       checks.checkRights();
-      checks.checkShare();
+      boolean late = now >= waiting.deadline;
+      if (late || !isBeingCounted(checks.collection())) {
+        checks.checkShare();
+      }
       long jobMs = conversions.lastJobMs();
       long holdMs = Math.clamp(3 * jobMs, MIN_HOLD_MS, MAX_HOLD_MS);
-      boolean heldInVain = waiting.holds && now >= waiting.deadline;
-      if (oldest == null && (heldInVain || !awaitsCounts(checks, holdMs))) {
+      boolean heldInVain = waiting.holds && late;
+      if (oldest == null && !feed.lags(draft) && (heldInVain || !awaitsCounts(checks, holdMs))) {
+        checks.checkShare();
         return true;
       }
       waiting.holdAt = Math.min(waiting.holdAt, Math.min(now + GAP_MS, waiting.deadline));
@@ -136,12 +167,20 @@ final class Publishes {
   private static boolean awaitsCounts(PublishChecks checks, long holdMs) {
     List<CollectionRuntime> both = List.of(checks.collection(), checks.draft());
     return !checks.draft().state().spec().opaque()
-        && !both.stream().allMatch(Publishes::servesAll)
+        && (!both.stream().allMatch(Publishes::servesAll) || isBeingCounted(checks.collection()))
         && both.stream().allMatch(each -> each.replicas().lagMs() < holdMs);
   }
 
+  /** A busy copy builds its tail, and so counts its rows, only when it is asked to. */
+  private static boolean isBeingCounted(CollectionRuntime runtime) {
+    return !runtime.state().tail().served().isEmpty()
+        && Statuses.rows(runtime) == null
+        && runtime.replicas().isCoveredBy(runtime.replicas().inSync());
+  }
+
   private static boolean servesAll(CollectionRuntime runtime) {
-    return runtime.state().waiting().stream().noneMatch(Waiting.Seal.class::isInstance);
+    return runtime.replicas().waitingEntries() == 0
+        && runtime.state().waiting().stream().noneMatch(Waiting.Seal.class::isInstance);
   }
 
   private static @Nullable Long count(CollectionRuntime runtime) {

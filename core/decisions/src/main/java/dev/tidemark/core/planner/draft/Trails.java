@@ -68,25 +68,34 @@ public final class Trails {
     runtimes.all().stream().filter(each -> each.replicas().isDraft()).forEach(behind::add);
   }
 
-  /** To be called before a change is saved. A draft's own rows go beneath all that it carries. */
-  public void saving(CollectionRuntime runtime, Call.Submit call) {
-    if (runtime.replicas().isDraft() && call.change() instanceof Change.Seal) {
+  /** To be called before a write is saved. A draft's own rows go beneath all that it carries. */
+  public void writing(CollectionRuntime runtime) {
+    if (runtime.replicas().isDraft()) {
       publishing.remove(runtime);
       lift(runtime);
     }
   }
 
   /**
-   * To be called before a change is checked. A write that was built while a publish had given the
-   * draft its collection's definitions is built again without them ({@code SwitchesTest}). So is
-   * one whose worker had not heard that a draft needs its deletes.
+   * To be called before a change is checked. A write whose worker had not heard that a draft needs
+   * its deletes is built again.
    */
   public void checking(CollectionRuntime runtime, Call.Submit call) {
     if (call.dropsDeletes() && planner.catalog().draftsNeedDeletesOf(runtime.state())) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "these objects lack deletes that a draft needs; build them again");
     }
-    if (call.change() instanceof Change.Seal && hasDefinitionsOnTop(runtime)) {
+    if (call.change() instanceof Change.Seal) {
+      checkingWrite(runtime);
+    }
+  }
+
+  /**
+   * A write that was checked while a publish had given the draft its collection's definitions is
+   * checked again without them ({@code SwitchesTest}).
+   */
+  public void checkingWrite(CollectionRuntime runtime) {
+    if (hasDefinitionsOnTop(runtime)) {
       Publishing its = publishing.get(runtime);
       if (its != null && planner.now() - its.askedAt < QUIET_MS) {
         // It would lay them on again before the write came back, and neither would ever end.
@@ -129,11 +138,10 @@ public final class Trails {
       Call.Submit call,
       Map<String, Long> sources) {
     CollectionSpec source = collection.state().newestSpec();
-    if (call.writes().stream().anyMatch(write -> write.matchedBefore(source))) {
-      // Its search saw the trail that has just been lifted off, which can hide a draft's own rows.
-      // Or it had none, since the draft lacks memory.
-      collection.replicas().record(new CatalogRecord.Refiltered(collection.name()));
-    }
+    call.writes().stream()
+        .filter(Call.Write::byFilter)
+        .findAny()
+        .ifPresent(write -> refilter(collection, write));
     boolean seal = call.change() instanceof Change.Seal;
     if (!seal && !source.opaque()) {
       return; // It changes no row, as the cluster has checked even of a pipeline's.
@@ -148,16 +156,31 @@ public final class Trails {
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
       } else {
-        // Any other draft may yet be published without them, by one who discards changes.
-        if (Objects.requireNonNull(draft.state().draft()).follows()) {
-          inherit(draft);
-        }
         boolean byFilter = call.writes().stream().anyMatch(Call.Write::byFilter);
-        draft.replicas().record(new CatalogRecord.Followed(name, sources, byFilter));
-        behind.add(draft);
+        follow(draft, new CatalogRecord.Followed(name, sources, byFilter));
       }
       draft.replicas().wake();
     }
+  }
+
+  /**
+   * The search of a delete by filter saw the trail that has just been lifted off, which can hide a
+   * draft's own rows. Or it had none, since the draft lacks memory.
+   */
+  public void refilter(CollectionRuntime runtime, Call.Write saved) {
+    if (saved.matchedBefore(runtime.state().newestSpec())) {
+      runtime.replicas().record(new CatalogRecord.Refiltered(runtime.name()));
+    }
+  }
+
+  /** Puts some of the collection's writes on a draft's trail. */
+  void follow(CollectionRuntime draft, CatalogRecord.OfTrail writes) {
+    // Any other draft may yet be published without them, by one who discards changes.
+    if (Objects.requireNonNull(draft.state().draft()).follows()) {
+      inherit(draft);
+    }
+    draft.replicas().record(writes);
+    behind.add(draft);
   }
 
   /**
@@ -394,11 +417,11 @@ public final class Trails {
     }
   }
 
-  private boolean takesWrites(CollectionRuntime draft) {
+  boolean takesWrites(CollectionRuntime draft) {
     return Objects.requireNonNull(draft.state().draft()).takesWritesOf(collectionOf(draft));
   }
 
-  private CollectionState collectionOf(CollectionRuntime draft) {
+  CollectionState collectionOf(CollectionRuntime draft) {
     return runtimes.get(DraftName.owner(draft.name())).state();
   }
 }

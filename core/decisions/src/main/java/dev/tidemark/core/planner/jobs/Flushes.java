@@ -16,15 +16,12 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -34,7 +31,7 @@ import java.util.Optional;
  * <ul>
  *   <li>they fill a segment, or have waited for ten minutes;
  *   <li>they take more than their share of the coordinators' or a node's room;
- *   <li>something waits for them as segments: a compaction, a draft, a listing or a later seal;
+ *   <li>something waits for them as segments: a compaction, a listing or a later seal;
  *   <li>their writers have paused, and they are enough of the collection to matter to its waste and
  *       its summary. On a full node any are.
  * </ul>
@@ -133,7 +130,8 @@ public final class Flushes {
       List<TailEntry> due = dueEntries();
       if (!due.isEmpty()) {
         BuildRules rules = compaction.rules();
-        jobs.add(new Job.Flush(rules, firstOf(due, maxBytes(rules.maxSegmentBytes())), null));
+        jobs.add(
+            new Job.Flush(rules, TailEntry.firstOf(due, maxBytes(rules.maxSegmentBytes())), null));
       } else if (matters() && newestAt - oldestAt < LONGEST_PAUSE_MS) {
         collection.wakeAtNextTick(); // A longer pause is found by the planner's round.
       }
@@ -161,13 +159,11 @@ public final class Flushes {
                       .findFirst()
                       .map(SavedRows::spec)
                       .orElse(newest);
-              StoredObject lines = cut.content().rows();
+
               return new Job.Flush(
                   compaction.rules().withSpec(newest.inEdition(newest.edition(), layout)),
-                  new LazyList<>(
-                      () ->
-                          TailCut.entries(ByteBuffer.wrap(Objects.requireNonNull(lines.logged())))),
-                  lines.file());
+                  new LazyList<>(() -> TailCut.entries(cut.segment())),
+                  cut.content().rows().file());
             });
   }
 
@@ -192,7 +188,6 @@ public final class Flushes {
         || collection.now() - oldestAt >= MAX_AGE_MS
         || first
             <= Math.max(wanted, Math.max(state.counters().rewrite(), state.current().through()))
-        || !planner.catalog().draftsOf(collection.name()).isEmpty()
         || (quietMs >= pauseMs() && matters());
   }
 
@@ -267,17 +262,7 @@ public final class Flushes {
 
   /** Lines and their indexes must fit a node's slot, whatever their words. */
   private static long maxBytes(long maxSegmentBytes) {
-    return Math.min(maxSegmentBytes / 4, Job.Flush.MAX_BYTES);
-  }
-
-  /** As many as fit, and at least one. */
-  private static List<TailEntry> firstOf(List<TailEntry> entries, long bytes) {
-    int count = 1;
-    for (long left = bytes - entries.getFirst().heapBytes();
-        count < entries.size() && left >= entries.get(count).heapBytes(); ) {
-      left -= entries.get(count++).heapBytes();
-    }
-    return entries.subList(0, count);
+    return Math.min(maxSegmentBytes / 4, Tail.JOB_BYTES);
   }
 
   void started(Job job) {

@@ -78,7 +78,7 @@ final class TrailFolds {
     // The run has no gap, so an id's plain writes in it cannot have an edit between them. The last
     // stands for them all, unless a delete among them has a revision to take along (RebuildTest).
     return new Job.Fold(
-        rules.withSpec(spec).withEdits(!trail.noRevisions()),
+        rules.withSpec(spec).withEdits(!trail.noRevisions()).keepingDeletes(!trail.noRevisions()),
         segmentsOf(run),
         bytes <= LogRoom.COLLECTION_BYTES && deletes.isEmpty(),
         deletes,

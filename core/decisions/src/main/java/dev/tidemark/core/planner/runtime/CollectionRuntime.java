@@ -129,18 +129,12 @@ public record CollectionRuntime(
     }
   }
 
-  /**
-   * Takes in a change that was just saved. A seal that is in the log has nothing to load ahead, so
-   * behind a next it waits for the pass that promotes that one.
-   */
+  /** Takes in a change that was just saved. */
   public void saved(Change change) {
-    if (!(change instanceof Change.Seal seal)) {
-      replicas.wake();
-    } else if (state().next() == null
-        || seal.segments().stream().anyMatch(it -> it.loggedBytes() == 0)) {
+    if (change instanceof Change.Seal) {
       replicas.wakeAtItsPace();
     } else {
-      replicas.wakeAtNextTick();
+      replicas.wake();
     }
   }
 

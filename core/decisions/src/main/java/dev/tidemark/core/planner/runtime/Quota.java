@@ -10,6 +10,7 @@ import dev.tidemark.model.TidemarkException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Quota {
 
   private static final int MAX_REFUSED = 16;
+
+  /** A small write may be refused this part of the quota early. */
+  private static final int SLIGHT_PARTS = 1_000;
 
   private final ReplicaSet collection;
   private final Footprint footprint;
@@ -46,8 +50,17 @@ public final class Quota {
   }
 
   /** Whether so many more bytes stay within the quota. */
-  boolean allows(long more) {
-    return excess(more) == null;
+  boolean allows(LongSupplier more) {
+    return collection.state().spec().quotaBytes() == null || excess(more.getAsLong()) == null;
+  }
+
+  /**
+   * Whether a write may fit although the most that it could take does not, and that is too much to
+   * refuse it by.
+   */
+  boolean needsExactSize(LongSupplier most) {
+    Long quota = collection.state().spec().quotaBytes();
+    return quota != null && !allows(most) && most.getAsLong() > quota / SLIGHT_PARTS;
   }
 
   /** Spares a write that was refused from being built again, until it fits. */

@@ -84,22 +84,28 @@ public final class WriteGate {
   }
 
   /**
-   * Charges a new tail entry to its nodes, unless only its exact size can decide. That goes for
-   * deletes on a full node, whose room is what empties it.
+   * Charges a new tail entry to its nodes at the most that it could take. If that does not fit, it
+   * is refused only where the excess is slight. Deletes never are, since their room is what empties
+   * a full node.
    *
-   * @return false if the write must be built as a seal
-   * @throws TidemarkException with NO_ROOM if it does not fit
+   * @return false if its exact size must decide, so that it has to be built as a seal
+   * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
   public boolean admit(String key, TailEntry entry, boolean onlyDeletes) {
-    if (!quota.allows(tail.chargeOf(entry))) {
+    if (!onlyDeletes && quota.needsExactSize(() -> tail.chargeOf(entry))) {
       return false;
     }
-    if (last == null && tail.tryAdmit(entry)) {
+    if (last == null
+        && (onlyDeletes || quota.allows(() -> tail.chargeOf(entry)))
+        && tail.tryAdmit(entry)) {
       return true;
     }
-    Optional<Content> estimate = onlyDeletes ? Optional.empty() : tail.asSegment(entry);
-    estimate.ifPresent(segment -> admit(List.of(key), List.of(segment), Intake.ROWS));
-    return estimate.isPresent();
+    List<Content> most = tail.asSegment(entry).stream().toList();
+    if (most.isEmpty() || (onlyDeletes && room.lack(most, Intake.ROWS) != null)) {
+      return false;
+    }
+    admit(List.of(key), most, onlyDeletes ? Intake.DELETES : Intake.ROWS);
+    return true;
   }
 
   /** Refuses a write before it is built, if it was refused before and would be again. */

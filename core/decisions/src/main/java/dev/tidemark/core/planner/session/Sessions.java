@@ -40,7 +40,6 @@ public final class Sessions {
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final RoutingTableDiff routing;
-  private final RuleNews rules;
   private final Readiness readiness;
   private final PrefetchNews prefetches;
   private final BiConsumer<String, ToPeer> sendNow;
@@ -65,7 +64,7 @@ public final class Sessions {
     this.planner = planner;
     this.runtimes = runtimes;
     this.routing = new RoutingTableDiff(planner, workers);
-    this.rules = new RuleNews(planner, workers);
+
     this.prefetches = new PrefetchNews(sendNow);
     this.readiness = new Readiness(planner, runtimes);
     this.sendNow = sendNow;
@@ -236,7 +235,7 @@ public final class Sessions {
 
   /** Queues what has changed for the collection's nodes, and lets go of those with no part left. */
   public void publish(CollectionRuntime runtime) {
-    rules.note(runtime);
+
     prefetches.note(runtime);
     routing.note(runtime.replicas());
     for (ReplicaState replica : runtime.replicas().replicas()) {
@@ -342,7 +341,7 @@ public final class Sessions {
 
   /** Has every node let go of a collection that was just dropped. */
   public void dropped(CollectionRuntime runtime) {
-    rules.forget(runtime);
+
     prefetches.forget(runtime);
     routing.note(runtime.replicas());
     for (ReplicaState replica : runtime.replicas().replicas()) {

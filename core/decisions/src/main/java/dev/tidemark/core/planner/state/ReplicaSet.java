@@ -85,7 +85,7 @@ public final class ReplicaSet {
 
   /** The one way in which the collection's durable state changes. */
   public void record(CatalogRecord.OfCollection record) {
-    if (record instanceof CatalogRecord.OfTail) {
+    if (record instanceof CatalogRecord.OfTail && !isDraft()) {
       recordOfTail(record);
       return;
     }

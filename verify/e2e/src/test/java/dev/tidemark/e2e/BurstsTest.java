@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Bursts of small writes. Beside a draft they share seals, and otherwise each is a tail entry. */
-class SharedSealsTest {
+/** Bursts of small writes. Each is a change of its own, beside a draft too. */
+class BurstsTest {
 
   private static final int BURST = 40;
 
@@ -20,8 +20,8 @@ class SharedSealsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void everyWriteIsSavedOnceWhateverItSharesASealWith(boolean drafted) {
-    path = "/v1/collections/shared-seals-" + drafted;
+  void everyWriteIsSavedOnce(boolean drafted) {
+    path = "/v1/collections/bursts-" + drafted;
     http.put(path, "{\"fields\": {\"rev\": \"long\"}}").ok();
     if (drafted) {
       Revised.openDraft(http, path);
@@ -46,7 +46,7 @@ class SharedSealsTest {
       assertThat(change(mixed.get(i + 3))).isGreaterThan(second.get(i + 3));
     }
     assertThat(changes(burst(i -> write("second", i, "2")))).isEqualTo(second);
-    assertThat(second.stream().distinct().count() < BURST).isEqualTo(drafted);
+    assertThat(second).doesNotHaveDuplicates();
 
     long saved = http.get(path).ok().path("saved").asLong();
     var hits =
@@ -76,7 +76,7 @@ class SharedSealsTest {
   }
 
   private static List<Long> changes(List<Http.Reply> replies) {
-    return replies.stream().map(SharedSealsTest::change).toList();
+    return replies.stream().map(BurstsTest::change).toList();
   }
 
   private static long change(Http.Reply reply) {
