@@ -190,8 +190,7 @@ public final class Catalog {
       case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
       case CatalogRecord.TailPromoted r ->
           edit(r, edit -> edit.promoteTail(r.length(), r.leaders()));
-      case CatalogRecord.TailMeasured r ->
-          edit(r, edit -> edit.measureTail(r.through(), r.ratio()));
+      case CatalogRecord.TailMeasured r -> edit(r, edit -> edit.measureTail(r.measure()));
       case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));
       case CatalogRecord.RewriteOrdered r -> edit(r, CollectionEdit::orderRewrite);
       case CatalogRecord.NextChosen r -> edit(r, edit -> edit.chooseNext(r.changes()));

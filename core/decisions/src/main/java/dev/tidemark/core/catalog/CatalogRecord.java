@@ -165,7 +165,7 @@ public sealed interface CatalogRecord {
   /**
    * Says what a node took for a tail, so that a planner that has heard from none counts the same.
    */
-  record TailMeasured(String collection, long through, double ratio) implements OfTail {}
+  record TailMeasured(String collection, Tail.Measure measure) implements OfTail {}
 
   /** One of the writes that a change saves. */
   record Write(long key, long digest) {}

@@ -154,8 +154,8 @@ final class CollectionEdit {
     tail = tail.promoted(length, ++lastVersion);
   }
 
-  void measureTail(long through, double ratio) {
-    tail = tail.measured(through, ratio);
+  void measureTail(Tail.Measure measure) {
+    tail = tail.with(measure);
   }
 
   /** See {@link FlushRules}. */

@@ -1,25 +1,29 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A collection's small writes that are in no segment of current.
  *
  * @param length the number of the last entry that was put in service, flushed since or not
  * @param version the number that was given out with that length, or with a base beneath it
- * @param measuredThrough the last entry that a node is known to have built
- * @param measuredRatio what it took for those, over their {@link TailEntry#charge}
+ * @param measured the last report of each set of shards that a node has built, newest first
  */
-public record Tail(
-    List<TailEntry> entries,
-    long length,
-    long version,
-    long measuredThrough,
-    double measuredRatio) {
-  public static final Tail EMPTY = new Tail(List.of(), 0, 0, 0, 0);
+public record Tail(List<TailEntry> entries, long length, long version, List<Measure> measured) {
+  public static final Tail EMPTY = new Tail(List.of(), 0, 0, List.of());
+
+  /**
+   * What a node took for the lines of just these shards.
+   *
+   * @param through the last entry that it has built
+   * @param ratio its bytes over their {@link TailEntry#charge}
+   */
+  public record Measure(ShardSet shards, long through, double ratio) {}
 
   /**
    * The most heap of one. A new copy is sent the whole tail, and a checkpoint has it as one object.
@@ -59,15 +63,20 @@ public record Tail(
   }
 
   Tail promoted(long newLength, long newVersion) {
-    return new Tail(entries, newLength, newVersion, measuredThrough, measuredRatio);
+    return new Tail(entries, newLength, newVersion, measured);
   }
 
-  Tail measured(long through, double ratio) {
-    return new Tail(entries, length, version, through, ratio);
+  Tail with(Measure newest) {
+    Stream<Measure> others = measured.stream().filter(old -> !old.shards().equals(newest.shards()));
+    return new Tail(entries, length, version, Stream.concat(Stream.of(newest), others).toList());
   }
 
   Tail trimmed(long flushed) {
-    return all().lastThrough(flushed) == 0 ? this : with(all().after(flushed));
+    if (all().lastThrough(flushed) == 0) {
+      return this;
+    }
+    List<Measure> left = measured.stream().filter(each -> each.through() > flushed).toList();
+    return new Tail(all().after(flushed), length, version, left);
   }
 
   Tail withoutUnserved() {
@@ -90,6 +99,6 @@ public record Tail(
   }
 
   private Tail with(List<TailEntry> others) {
-    return new Tail(others, length, version, measuredThrough, measuredRatio);
+    return new Tail(others, length, version, measured);
   }
 }

@@ -2,17 +2,25 @@ package dev.tidemark.core.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -80,6 +88,52 @@ class AppendsTest {
 
     assertThat(refusal(rig.submit("other", rig.seal("other", 24 * Rig.MB))))
         .isEqualTo(ErrorCode.NO_ROOM);
+  }
+
+  @Test
+  void whatOneShardsLinesTookSaysNothingOfAnothers() {
+    rig.create("split", 2, 1);
+    rig.create("other", 1, 1);
+    CollectionSpec split = rig.state("split").spec();
+    for (int count = 0; count < LARGE_ROWS; count++) {
+      rig.call(append(split, row(120_000)));
+    }
+    long last = rig.call(append(split, new ShardLines(1, new byte[100], 1, 0, 0, 0))).change();
+    var cheap =
+        new CatalogRecord.TailMeasured("split", new Tail.Measure(ShardSet.of(1), last, 0.25));
+    rig.log.apply(new Batch(rig.log.position(), Batch.ANY_TERM, List.of(cheap)));
+
+    var next = new Rig(rig.log);
+    next.addNodes(1, 32 * Rig.MB);
+    Call.Submit large = next.submit("other", next.seal("other", 12 * Rig.MB));
+    assertThat(catchThrowableOfType(TidemarkException.class, () -> next.call(large)).code())
+        .isEqualTo(ErrorCode.NO_ROOM);
+  }
+
+  @Test
+  void aQuotaRefusesSlightWritesAtOnceHasOthersWeighedAndTakesDeletes() {
+    rig.write("shop", 8 * Rig.MB);
+    rig.call(new Call.SetQuota("shop", 8 * Rig.MB));
+    assertThat(refusal(append(spec(), row(100)))).isEqualTo(ErrorCode.OVER_QUOTA);
+    assertThat(refusal(append(spec(), row(10_000)))).isEqualTo(ErrorCode.LOG_FULL);
+    rig.call(append(spec(), new ShardLines(0, new byte[30], 1, 1, 0, 0)));
+    assertThat(rig.state("shop").tail().entries()).hasSize(1);
+  }
+
+  @Test
+  void aTrailTakesManyWritesAsOneEntryBeforeAnyOtherChange() {
+    rig.call(
+        new Call.Guarded<>(
+            new Call.CreateDraft("shop", "shop/next", null, false, false),
+            "draft",
+            rig.log.token()));
+    IntStream.range(0, 100).forEach(_ -> rig.call(append(spec(), row(100))));
+    assertThat(rig.state("shop/next").trail().orElseThrow().entries()).isEmpty();
+
+    rig.write("shop", 1_000);
+    assertThat(rig.state("shop/next").trail().orElseThrow().entries())
+        .extracting(entry -> entry.segments().getFirst().origin(), Trail.Entry::through)
+        .containsExactly(tuple(Segment.Origin.LINES, 100L), tuple(Segment.Origin.SEAL, 101L));
   }
 
   private void appendLargeRows() {

@@ -9,11 +9,15 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * What one collection's tail costs a node that holds some of its shards. A new entry is charged the
  * most that it could take, since it may be in service before any node has built it. Once a node has
- * built it, it is charged what that took.
+ * built it, it is charged what that took. That says nothing of other shards, and of fewer shards
+ * only that they take no more.
  */
 public final class TailCharge {
   /** A measurement is worth a record if it corrects the charge by one part in so many. */
@@ -30,13 +34,45 @@ public final class TailCharge {
 
   private final ReplicaSet collection;
 
-  /**
-   * For {@link #counted}, by shard: the estimates of the measured entries, and the most that the
-   * others could take. They follow each new tail by its difference.
-   */
-  private long[] measured = {};
+  /** The lines of the shards that one measure speaks for. */
+  private final class Measured {
+    private Tail.Measure measure;
 
-  private long[] unmeasured = {};
+    /**
+     * The estimates of the entries that were built, and the most that the later ones could take.
+     */
+    private long built;
+
+    private long unbuilt;
+
+    Measured(ShardSet shards) {
+      measure = new Tail.Measure(shards, 0, 0);
+      unbuilt = sum(most, shards);
+    }
+
+    void follow(Tail.Measure newer) {
+      for (TailEntry entry : counted.all().between(measure.through(), newer.through())) {
+        built += entry.chargeOf(shards());
+        unbuilt -= most(entry, shards());
+      }
+      measure = newer;
+    }
+
+    ShardSet shards() {
+      return measure.shards();
+    }
+
+    long charge() {
+      return (long) (measure.ratio() * built) + withSegment(unbuilt);
+    }
+  }
+
+  /** The sums for {@link #counted}, which follow each new tail by its difference. */
+  private final Map<ShardSet, Measured> measured = new HashMap<>();
+
+  /** By shard, the most that all its entries could take. */
+  private long[] most = {};
+
   private Tail counted = Tail.EMPTY;
   private int fields;
 
@@ -51,18 +87,38 @@ public final class TailCharge {
       return 0;
     }
     follow(tail);
-    long doubtful = sum(unmeasured, shards);
-    return (long) (tail.measuredRatio() * sum(measured, shards))
-        + (doubtful == 0 ? 0 : doubtful + segmentBytes());
+    Measured same = measured.get(shards);
+    return same != null ? same.charge() : ofParts(shards);
+  }
+
+  private long ofParts(ShardSet shards) {
+    long charge = 0;
+    ShardSet left = shards;
+    for (Tail.Measure each : counted.measured()) {
+      if (left.containsAll(each.shards())) {
+        charge += of(each.shards());
+        left = left.minus(each.shards());
+      }
+    }
+    long rest = withSegment(sum(most, left));
+    for (Measured each : measured.values()) {
+      rest = each.shards().containsAll(left) ? Math.min(rest, each.charge()) : rest;
+    }
+    return charge + rest;
   }
 
   /** The most that one more entry adds for some shards. */
   long added(TailEntry entry, ShardSet shards) {
-    long most = 0;
+    long more = most(entry, shards);
+    return more == 0 || isInDoubt(shards) ? more : withSegment(more);
+  }
+
+  private long most(TailEntry entry, ShardSet shards) {
+    long sum = 0;
     for (ShardLines lines : entry.lines()) {
-      most += shards.contains(lines.shard()) ? most(entry, lines, spec().fields().size()) : 0;
+      sum += shards.contains(lines.shard()) ? most(entry, lines, spec().fields().size()) : 0;
     }
-    return most == 0 || isInDoubt(shards) ? most : most + segmentBytes();
+    return sum;
   }
 
   private static long most(TailEntry entry, ShardLines lines, int fields) {
@@ -71,8 +127,8 @@ public final class TailCharge {
         + (long) MOST_PER_FIELD * fields * (lines.rows() - lines.deletes());
   }
 
-  private long segmentBytes() {
-    return OBJECT_BYTES * (1L + spec().indexes().size());
+  private long withSegment(long rows) {
+    return rows == 0 ? 0 : rows + OBJECT_BYTES * (1L + spec().indexes().size());
   }
 
   private CollectionSpec spec() {
@@ -82,14 +138,23 @@ public final class TailCharge {
   /** About the same from a state alone, if its shards are alike. It is for advisers. */
   static long of(CollectionState state, ShardSet shards) {
     Tail tail = state.tail();
+    Tail.Measure measure =
+        tail.measured().stream()
+            .filter(each -> each.shards().intersects(shards))
+            .findFirst()
+            .orElse(new Tail.Measure(shards, 0, 0));
     long estimated =
-        tail.all().after(tail.measuredThrough()).stream().mapToLong(TailEntry::charge).sum();
-    long all = (long) (tail.measuredRatio() * (tail.all().charge() - estimated)) + estimated;
+        tail.all().after(measure.through()).stream().mapToLong(TailEntry::charge).sum();
+    long all = (long) (measure.ratio() * (tail.all().charge() - estimated)) + estimated;
     return all * shards.size() / state.spec().shards();
   }
 
   private boolean isInDoubt(ShardSet shards) {
-    return of(shards) > 0 && sum(unmeasured, shards) > 0;
+    if (of(shards) == 0) {
+      return false;
+    }
+    Measured same = measured.get(shards);
+    return same == null ? measured.isEmpty() : same.unbuilt > 0;
   }
 
   /**
@@ -99,29 +164,24 @@ public final class TailCharge {
     Tail tail = collection.state().tail();
     ShardSet shards = built.rows().slice().shards();
     long charge = of(shards);
-    if (charge == 0
-        || built.reach() < tail.measuredThrough()
-        || !built.rows().slice().isOf(collection.state().current())) {
+    if (charge == 0 || !built.rows().slice().isOf(collection.state().current())) {
       return false;
     }
-    long more = 0;
-    long charged = 0;
-    for (TailEntry entry : tail.all().between(tail.measuredThrough(), built.reach())) {
-      for (ShardLines lines : entry.lines()) {
-        if (shards.contains(lines.shard())) {
-          more += entry.chargeOf(lines);
-          charged += most(entry, lines, fields);
-        }
-      }
+    Measured last = Objects.requireNonNullElseGet(measured.get(shards), () -> new Measured(shards));
+    long estimated = last.built;
+    long unbuilt = last.unbuilt;
+    for (TailEntry entry : tail.all().between(last.measure.through(), built.reach())) {
+      estimated += entry.chargeOf(shards);
+      unbuilt -= most(entry, shards);
     }
-    long before = sum(measured, shards);
-    long error = built.bytes() - (long) (tail.measuredRatio() * before) - charged;
-    if (before + more == 0 || Math.abs(error) * WORTH_RECORDING < charge) {
+    long error = built.bytes() + withSegment(unbuilt) - charge;
+    if (estimated == 0
+        || built.reach() < last.measure.through()
+        || Math.abs(error) * WORTH_RECORDING < charge) {
       return false;
     }
-    collection.record(
-        new CatalogRecord.TailMeasured(
-            collection.name(), built.reach(), (double) built.bytes() / (before + more)));
+    var measure = new Tail.Measure(shards, built.reach(), (double) built.bytes() / estimated);
+    collection.record(new CatalogRecord.TailMeasured(collection.name(), measure));
     return true;
   }
 
@@ -137,34 +197,21 @@ public final class TailCharge {
         || tail.entries().get(known - 1) != counted.entries().getLast()) {
       known = 0;
       fields = spec().fields().size();
-      measured = new long[collection.state().spec().shards()];
-      unmeasured = new long[measured.length];
-    } else {
-      for (TailEntry entry :
-          counted.all().between(counted.measuredThrough(), tail.measuredThrough())) {
-        addUnmeasured(entry, -1);
-        addMeasured(entry);
-      }
+      most = new long[collection.state().spec().shards()];
+      measured.clear();
     }
     for (TailEntry entry : tail.entries().subList(known, tail.entries().size())) {
-      if (entry.change() <= tail.measuredThrough()) {
-        addMeasured(entry);
-      } else {
-        addUnmeasured(entry, 1);
+      for (ShardLines lines : entry.lines()) {
+        long more = most(entry, lines, fields);
+        most[lines.shard()] += more;
+        for (Measured each : measured.values()) {
+          each.unbuilt += each.shards().contains(lines.shard()) ? more : 0;
+        }
       }
     }
     counted = tail;
-  }
-
-  private void addMeasured(TailEntry entry) {
-    for (ShardLines lines : entry.lines()) {
-      measured[lines.shard()] += entry.chargeOf(lines);
-    }
-  }
-
-  private void addUnmeasured(TailEntry entry, int sign) {
-    for (ShardLines lines : entry.lines()) {
-      unmeasured[lines.shard()] += sign * most(entry, lines, fields);
+    for (Tail.Measure each : tail.measured()) {
+      measured.computeIfAbsent(each.shards(), Measured::new).follow(each);
     }
   }
 
