@@ -34,7 +34,7 @@ class ChaosTest {
 
     assertThat(verdict.path("passed").asBoolean()).isTrue();
     assertThat(
-            List.of("reused addresses", "graceful stops", "drops", "shared changes", "publishes"))
+            List.of("reused addresses", "graceful stops", "drops", "racing batches", "publishes"))
         .allMatch(what -> verdict.path("checked").path(what).asInt() > 0);
   }
 

@@ -28,6 +28,10 @@ public final class Seeds {
     TAILS,
     /** A {@link PackedRun}. */
     PACKED,
+
+    /** A {@link PackedRun} whose small writes go to tails. */
+    PACKED_TAILS,
+
     /** A {@link CallsRun} whose writes all go to workers. */
     CALLS,
     /** A {@link CallsRun} whose small writes go to tails. */
@@ -70,8 +74,11 @@ public final class Seeds {
       var run = new LoadedRun(seed);
       return run(seed, run.sim, run::run, tracer);
     }
-    if (kind == Kind.PACKED || (kind == Kind.USUAL && seed % 100 == 74)) {
+    if (kind == Kind.PACKED
+        || kind == Kind.PACKED_TAILS
+        || (kind == Kind.USUAL && seed % 100 == 74)) {
       var run = new PackedRun(seed);
+      run.sim.client.appends = kind == Kind.PACKED_TAILS;
       return run(seed, run.sim, run::run, tracer);
     }
     var run = new RandomRun(seed);

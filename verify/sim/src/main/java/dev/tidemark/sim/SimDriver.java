@@ -53,12 +53,14 @@ final class SimDriver {
   private final Trial trial;
   private final SimPipeline pipeline;
   private final Hindsight hindsight;
+  private final SimAppender appender;
 
   SimDriver(Simulation sim, Trial trial) {
     this.sim = sim;
     this.trial = trial;
     sealer = sim.join(new SimSealer(sim, "sealer"));
     pipeline = new SimPipeline(sim);
+    appender = new SimAppender(sealer);
     hindsight =
         new Hindsight(
             new Hindsight.Clock() {
@@ -135,8 +137,10 @@ final class SimDriver {
     private void write(Action.Write write) {
       List<Row> rows = pipeline.offer(name, write);
       this.<Call.Saved>change(
-          (borne, outcome) ->
-              sealer.seal(new SimSealer.Batch(name, identity(borne), rows), outcome));
+          (borne, outcome) -> {
+            var batch = new SimSealer.Batch(name, identity(borne), rows);
+            appender.write(batch, outcome, () -> sealer.seal(batch, outcome));
+          });
     }
 
     private Call.Write identity(WriteToken borne) {

@@ -5,10 +5,6 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.Hindsight;
 import dev.tidemark.core.write.Outcome;
-import dev.tidemark.core.write.TailWriter;
-import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -26,7 +22,7 @@ final class SimRelay extends Peer {
   private final List<SimSealer> sealers;
   private final boolean appends;
   private long ranMs;
-  private TailWriter writer = new TailWriter();
+  private SimAppender appender = new SimAppender(this);
   private Hindsight known = newHindsight();
 
   /**
@@ -58,7 +54,7 @@ final class SimRelay extends Peer {
   void boot() {
     super.boot();
     ranMs = 0;
-    writer = new TailWriter();
+    appender = new SimAppender(this);
     known = newHindsight();
     count();
   }
@@ -120,8 +116,8 @@ final class SimRelay extends Peer {
         (token, ended) -> {
           var identity = new Call.Write(arrival.key(), rows.getFirst().write(), token);
           var batch = new SimSealer.Batch(collection, identity, rows);
-          if (appends && SimLines.isSmall(rows)) {
-            append(batch, ended);
+          if (appends) {
+            appender.write(batch, ended, () -> seal(batch, ended));
           } else {
             seal(batch, ended);
           }
@@ -129,33 +125,6 @@ final class SimRelay extends Peer {
         fence(collection),
         stop(collection),
         outcome);
-  }
-
-  private void append(SimSealer.Batch batch, Outcome<Call.Saved> ended) {
-    var steps =
-        new TailWriter.Io() {
-          @Override
-          public <R> void call(Call<R> call, Outcome<R> outcome) {
-            SimRelay.this.call(call, outcome.done(), outcome.refused());
-          }
-
-          @Override
-          public void check(CollectionSpec spec, Outcome<List<ShardLines>> outcome) {
-            outcome.done().accept(SimLines.of(batch.rows(), spec.shards()));
-          }
-        };
-    writer.append(
-        new Call.Admit(batch.collection(), batch.identity(), batch.bytes()),
-        steps,
-        new Outcome<>(
-            ended.done(),
-            why -> {
-              if (why.code() == ErrorCode.LOG_FULL) {
-                seal(batch, ended);
-              } else {
-                ended.refused().accept(why);
-              }
-            }));
   }
 
   /** Sends a write to one worker, and to the next if that one is slow. */

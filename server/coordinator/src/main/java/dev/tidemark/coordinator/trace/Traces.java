@@ -10,6 +10,7 @@ import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.Served;
 import dev.tidemark.wire.TraceNotes;
 import java.util.ArrayDeque;
@@ -107,10 +108,11 @@ final class Traces {
   void saved(
       String collection,
       List<?> rows,
-      boolean inTail,
+      boolean asLines,
       long change,
       long arrivedAt,
       long answeredAt) {
+    boolean inTail = asLines && !DraftName.isDraft(collection);
     timeline(collection)
         .saved(new Seal(change, inTail, arrivedAt, answeredAt, unanswered.remove(rows)));
   }

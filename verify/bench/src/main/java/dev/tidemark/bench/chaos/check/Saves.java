@@ -39,6 +39,7 @@ final class Saves {
             Rule.EXACTLY_ONCE, time, name + " was saved as " + first + " and as " + save.change());
       }
     }
+    var numbers = Set.copyOf(changes.values());
     for (Written batch : trace.batches()) {
       String name = "batch " + batch.batch() + " of " + trace.collection();
       Long change = changes.get(batch.batch());
@@ -49,6 +50,9 @@ final class Saves {
       }
       byChange.computeIfAbsent(change, _ -> new ArrayList<>()).add(batch);
       long earlier = acknowledged.before(batch.timeUs());
+      if (numbers.contains(change - 1) && earlier < change - 1) {
+        findings.count("racing batches");
+      }
       if (change <= earlier) {
         findings.breach(
             Rule.EXACTLY_ONCE,

@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Sends bursts of small batches to one collection, so that they share seals. */
+/** Sends bursts of small batches to one collection, so that they race. */
 final class Racers {
   private static final int RACERS = 8;
 
