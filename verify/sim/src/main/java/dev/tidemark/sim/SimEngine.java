@@ -42,7 +42,11 @@ final class SimEngine {
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record View(
-      long[] digests, List<ReplicaReport.Waste> waste, List<Piece> pieces, long newestSeal) {
+      long[] digests,
+      List<ReplicaReport.Waste> waste,
+      List<Piece> pieces,
+      List<Piece> tail,
+      long newestSeal) {
     long digest(ShardSet shards) {
       return sum(digests, shards);
     }
@@ -127,7 +131,7 @@ final class SimEngine {
     hidden.forEach(
         (piece, rows) ->
             waste.add(new ReplicaReport.Waste(piece.id(), rows, piece.content().lengthOf(rows))));
-    return new View(digests, waste, pieces, newestSeal);
+    return new View(digests, waste, pieces, tail, newestSeal);
   }
 
   Collection<IdWrites> byId(int shards, List<Piece> pieces) {

@@ -54,7 +54,8 @@ final class SimPage implements PageReader {
           if (last) {
             checkAgainst(view);
             found.accept(
-                slice.part(node.name, shards, new Found(view.digest(shards), view.pieces())));
+                slice.part(
+                    node.name, shards, new Found(view.digest(shards), view.pieces(), view.tail())));
           }
         });
   }

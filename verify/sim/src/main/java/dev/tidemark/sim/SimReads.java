@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a trial's read: the status, and then the rows of the pieces that nodes read. */
@@ -100,7 +101,8 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
     boolean opaque = answer.spec().opaque();
     var rows = new TreeMap<String, Map<String, String>>();
     for (Part<SimSearch.Found> part : answer.parts()) {
-      List<Piece> pieces = part.found().pieces();
+      List<Piece> pieces =
+          Stream.concat(part.found().pieces().stream(), part.found().tail().stream()).toList();
       for (IdWrites writes : sim.engine.byId(shards, pieces)) {
         Row row = writes.outcome();
         if (row != null && !row.delete() && part.views().shards().contains(row.shard(shards))) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One search of every shard, from its client through the entry to the nodes and back. */
 final class SimSearch implements Caller<SimSearch.Found> {
   /** What a node read: the digest of the live rows, and the pieces that they came from. */
-  record Found(long digest, List<Piece> pieces) {}
+  record Found(long digest, List<Piece> pieces, List<Piece> tail) {}
 
   private final Simulation sim;
   final String collection;
@@ -143,7 +143,9 @@ final class SimSearch implements Caller<SimSearch.Found> {
     node.after(
         readMs,
         () -> {
-          var found = new Found(slice.opened().digest(views.shards()), slice.pieces());
+          var found =
+              new Found(
+                  slice.opened().digest(views.shards()), slice.pieces(), slice.opened().tail());
           Part<Found> part = slice.part(node.name, views.shards(), found);
           slice.spent(micros);
           node.memory().reading(slice, -1);

@@ -25,6 +25,16 @@ class SeedsTest {
     assertThat(failures).as("replay one with: tidemark simulate --trace --seed SEED").isEmpty();
   }
 
+  @Test
+  void packedNodesComeToRestWithTails() {
+    Seeds.run(
+        0,
+        4,
+        Seeds.Kind.PACKED_TAILS,
+        4,
+        outcome -> assertThat(outcome.failure()).as("seed %d", outcome.seed()).isNull());
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CALLS", "TAIL_CALLS"})
   void lateAndRepeatedCallsUndoNothing(Seeds.Kind kind) {
