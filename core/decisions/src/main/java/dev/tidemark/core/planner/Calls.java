@@ -275,7 +275,7 @@ final class Calls {
   }
 
   private void describe(CollectionRuntime runtime, Outcome<Object> outcome) {
-    reads.whenCounted(runtime, () -> listings.describe(runtime, outcome));
+    reads.whenCounted(runtime, () -> listings.describe(runtime, outcome), outcome.refused());
   }
 
   private void list(CollectionRuntime runtime, Call.GetVersion call, Outcome<Object> outcome) {

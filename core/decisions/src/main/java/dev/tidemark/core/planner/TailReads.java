@@ -28,7 +28,11 @@ final class TailReads {
   private static final int MAX_WAITING = 4_096;
 
   private record Read(
-      CollectionRuntime runtime, BooleanSupplier isReady, long deadline, Runnable answer) {}
+      CollectionRuntime runtime,
+      BooleanSupplier isReady,
+      long deadline,
+      Runnable answer,
+      Consumer<TidemarkException> refuse) {}
 
   private final PlannerState planner;
   private final Tails tails;
@@ -42,7 +46,7 @@ final class TailReads {
   /**
    * Runs {@code answer} once the rows in service are counted. A busy node builds no length unasked.
    */
-  void whenCounted(CollectionRuntime runtime, Runnable answer) {
+  void whenCounted(CollectionRuntime runtime, Runnable answer, Consumer<TidemarkException> refuse) {
     ReplicaSet collection = runtime.replicas();
     BooleanSupplier isReady =
         () -> {
@@ -60,11 +64,12 @@ final class TailReads {
         () -> {
           tails.count(runtime, false);
           answer.run();
-        });
+        },
+        refuse);
   }
 
   /** Runs {@code answer} once current's segments have all the writes that are in service now. */
-  void whenFlushed(CollectionRuntime runtime, Runnable answer, Consumer<TidemarkException> late) {
+  void whenFlushed(CollectionRuntime runtime, Runnable answer, Consumer<TidemarkException> refuse) {
     long length = runtime.state().tail().length();
     long saved = runtime.state().counters().change();
     BooleanSupplier isReady =
@@ -83,14 +88,15 @@ final class TailReads {
           if (isReady.getAsBoolean()) {
             answer.run();
           } else {
-            late.accept(
+            refuse.accept(
                 new TidemarkException(
                     ErrorCode.UNAVAILABLE,
                     "the newest small writes of "
                         + runtime.name()
                         + " are in no segment yet; that needs a worker and the store"));
           }
-        });
+        },
+        refuse);
   }
 
   /** Whether a draft's small write up to this change is the next to be built. */
@@ -104,21 +110,30 @@ final class TailReads {
   }
 
   private void await(
-      CollectionRuntime runtime, BooleanSupplier isReady, long patienceMs, Runnable answer) {
+      CollectionRuntime runtime,
+      BooleanSupplier isReady,
+      long patienceMs,
+      Runnable answer,
+      Consumer<TidemarkException> refuse) {
     if (waiting.size() >= MAX_WAITING || isReady.getAsBoolean()) {
       answer.run();
     } else {
-      waiting.add(new Read(runtime, isReady, planner.now() + patienceMs, answer));
+      waiting.add(new Read(runtime, isReady, planner.now() + patienceMs, answer, refuse));
     }
   }
 
   void advance() {
     waiting.removeIf(
         read -> {
-          boolean ends =
-              planner.now() >= read.deadline()
-                  || read.runtime().replicas().isDropped()
-                  || read.isReady().getAsBoolean();
+          if (read.runtime().replicas().isDropped()) {
+            tails.count(read.runtime(), false);
+            read.refuse()
+                .accept(
+                    new TidemarkException(
+                        ErrorCode.NOT_FOUND, read.runtime().name() + " has been dropped"));
+            return true;
+          }
+          boolean ends = planner.now() >= read.deadline() || read.isReady().getAsBoolean();
           if (ends) {
             read.answer().run();
           }
