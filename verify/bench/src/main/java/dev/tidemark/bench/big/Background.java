@@ -3,10 +3,16 @@ package dev.tidemark.bench.big;
 import dev.tidemark.bench.report.Stopwatch;
 import dev.tidemark.bench.report.Timings;
 import dev.tidemark.bench.run.Clock;
+import dev.tidemark.client.Admin;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.ChangeTrace;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -14,9 +20,12 @@ import java.util.random.RandomGenerator;
 /** Small writes and searches at fixed rates, timed from when they were due, by the trial's step. */
 final class Background implements AutoCloseable {
   private static final int SEARCHES_PER_SECOND = 20;
+  private static final double TRACED_SECONDS = 0.1;
 
   private final BigCollection collection;
   private final Sums sums;
+  private final Admin admin;
+  private final Map<String, ChangeTrace> slowest = new ConcurrentSkipListMap<>();
   private final Stopwatch searches = new Stopwatch(System.nanoTime());
   private final Stopwatch freshness = new Stopwatch(System.nanoTime());
   private final ExecutorService loops = Executors.newCachedThreadPool();
@@ -27,6 +36,7 @@ final class Background implements AutoCloseable {
   Background(BigCluster cluster, BigCollection collection, Sums sums) {
     this.collection = collection;
     this.sums = sums;
+    admin = cluster.admin();
     long seed = cluster.plan().seed();
     int writes = collection.smallWritesPerSecond();
     loops.execute(() -> offer(SEARCHES_PER_SECOND, () -> false, seed, searches, this::search));
@@ -55,7 +65,29 @@ final class Background implements AutoCloseable {
   }
 
   private void write(RandomGenerator random) {
-    awaitServed(collection.writeSmall(random));
+    String during = step;
+    long start = System.nanoTime();
+    long change = collection.writeSmall(random);
+    awaitServed(change);
+    if (Clock.secondsSince(start) > TRACED_SECONDS) {
+      Thread.startVirtualThread(() -> trace(during, change));
+    }
+  }
+
+  private void trace(String during, long change) {
+    try {
+      slowest.merge(
+          during,
+          admin.trace(BigCollection.NAME, change),
+          BinaryOperator.minBy(ChangeTrace.SLOWEST_FIRST));
+    } catch (TidemarkException _) {
+      // The leader keeps only some traces, and an election loses them.
+    }
+  }
+
+  /** By step, the trace of its slowest small write, if that missed the target. */
+  Map<String, ChangeTrace> slowestWrites() {
+    return slowest;
   }
 
   private void offer(

@@ -4,6 +4,7 @@ import dev.tidemark.bench.run.Clock;
 import dev.tidemark.bench.run.ProcessWatch;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionStatus;
@@ -42,6 +43,7 @@ final class BigSteps {
 
   void figure(String name, double value) {
     figures.put(name, value);
+    progress.accept("%s: %.2f".formatted(name, value));
   }
 
   void fill(BigCollection collection, int segments) {
@@ -117,6 +119,20 @@ final class BigSteps {
     long largest = segments().stream().mapToLong(it -> it.content().charge()).max().orElseThrow();
     figure("the largest segment built, MiB", largest / 0x1p20);
     figure("the worker's heap, over that segment", (double) plan.workerHeapBytes() / largest);
+  }
+
+  /** Gives the titles another analyzer, under which the searches have the same answers. */
+  void rebuild() {
+    begin("the rebuild");
+    double bytes = (double) cluster.status().bytes();
+    BigCluster.Moved before = cluster.moved();
+    long start = System.nanoTime();
+    cluster.admin().setIndex(BigCollection.NAME, "title", new IndexSettings.Text("standard"));
+    cluster.await("all is rebuilt", () -> cluster.status().outdatedIndexes() == 0);
+    figure("rebuilding an index of it all, s", Clock.secondsSince(start));
+    figure(
+        "the share of it that the worker read",
+        cluster.moved().since(before).readByWorkers() / bytes);
   }
 
   private void timeCompaction(Runnable all) {

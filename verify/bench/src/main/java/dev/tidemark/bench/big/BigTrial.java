@@ -19,6 +19,11 @@ public enum BigTrial {
   /** What docs/sizing.md allows a node beside its budget. Here it covers the engine too. */
   private static final long NODE_ALLOWANCE = 650L << 20;
 
+  /** What it allows a worker beside its heap, and a coordinator in all. */
+  private static final long WORKER_ALLOWANCE = 1L << 30;
+
+  private static final long COORDINATOR_BYTES = 2_560L << 20;
+
   private final int shards;
   private final int copies;
 
@@ -53,7 +58,8 @@ public enum BigTrial {
             steps.figures(),
             load.searches().byKind(),
             load.freshness().byKind(),
-            guards(ended, sums, load, memory, plan.nodeBytes()));
+            load.slowestWrites(),
+            guards(ended, sums, load, memory, plan));
       }
     }
   }
@@ -75,6 +81,7 @@ public enum BigTrial {
       case BuiltInRows rows -> {
         steps.importRows(rows);
         steps.compaction();
+        steps.rebuild();
       }
     }
   }
@@ -91,7 +98,8 @@ public enum BigTrial {
   }
 
   private static List<Guard> guards(
-      Guard ended, Sums sums, Background load, PeakMemory memory, long budget) {
+      Guard ended, Sums sums, Background load, PeakMemory memory, BigPlan plan) {
+    long budget = plan.nodeBytes();
     if (!ended.passed()) {
       return List.of(ended); // With writes of unknown outcome, answers cannot be judged.
     }
@@ -108,7 +116,15 @@ public enum BigTrial {
         within(
             "no node takes more than its budget and allowance",
             memory.residentBytes(Role.NODE),
-            budget + NODE_ALLOWANCE));
+            budget + NODE_ALLOWANCE),
+        within(
+            "the worker takes no more than its heap and allowance, beside files",
+            memory.anonymousBytes(Role.WORKER),
+            plan.workerHeapBytes() + WORKER_ALLOWANCE),
+        within(
+            "no coordinator takes more than its allowance",
+            memory.residentBytes(Role.COORDINATOR),
+            COORDINATOR_BYTES));
   }
 
   private static Guard finished(String name, Distribution calls, double mayFail, Background load) {

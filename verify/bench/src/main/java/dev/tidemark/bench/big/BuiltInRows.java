@@ -60,7 +60,9 @@ final class BuiltInRows implements BigCollection {
   public void fillTo(long bytes) {
     double rowBytes = 2 * row(0).length();
     for (long held = 0; held < 0.98 * bytes; rowBytes = (double) held / imported.get()) {
-      importRows((long) Math.ceil((bytes - held) / rowBytes));
+      // Row numbers are wider in larger segments, so a long step would pass the mark.
+      double share = held > 0 && held < 0.7 * bytes ? 0.7 : 1;
+      importRows((long) Math.ceil(share * (bytes - held) / rowBytes));
       held = cluster.settle().bytes();
     }
   }

@@ -11,23 +11,29 @@ import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/** The engine of {@link OpaqueFiles}. It keeps every page of a file in memory until it is freed. */
+/**
+ * The engine of {@link OpaqueFiles}. It keeps every page of a file in memory until it is freed. It
+ * answers calls side by side, since reading a file in or unmapping it takes longer than a search
+ * may.
+ */
 public final class MappingEngine {
   static final String NAME = "mapping";
   static final int AMOUNTS_BYTES = Sums.COUNT * Long.BYTES;
 
   private record Loaded(Arena arena, LongBuffer amounts) {}
 
-  private final Map<JsonNode, Loaded> objects = new HashMap<>();
-  private final Map<JsonNode, JsonNode> views = new HashMap<>();
+  private final Map<JsonNode, Loaded> objects = new ConcurrentHashMap<>();
+  private final Map<JsonNode, JsonNode> views = new ConcurrentHashMap<>();
 
   private MappingEngine() {}
 
@@ -44,16 +50,24 @@ public final class MappingEngine {
         .collect(Collectors.joining(" "));
   }
 
-  @SuppressWarnings("SystemOut") // It is the protocol.
-  static void main() throws IOException {
+  static void main() {
     var engine = new MappingEngine();
     var calls = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    for (String line; (line = calls.readLine()) != null; ) {
-      JsonNode call = Json.REPLIES.readTree(line);
-      long result = engine.answer(call.path("method").asString(), call.path("params"));
-      System.out.println(
-          "{\"jsonrpc\":\"2.0\",\"id\":" + call.path("id") + ",\"result\":" + result + "}");
+    try (var threads = Executors.newCachedThreadPool()) {
+      calls.lines().forEach(line -> threads.execute(() -> engine.reply(line)));
     }
+  }
+
+  @SuppressWarnings("SystemOut") // It is the protocol.
+  private void reply(String line) {
+    JsonNode call = Json.REPLIES.readTree(line);
+    ObjectNode reply = Json.REPLIES.createObjectNode().put("jsonrpc", "2.0");
+    try {
+      reply.put("result", answer(call.path("method").asString(), call.path("params")));
+    } catch (IOException | RuntimeException e) {
+      reply.putObject("error").put("code", 1).put("message", e.toString());
+    }
+    System.out.println(reply.set("id", call.path("id")));
   }
 
   private long answer(String method, JsonNode call) throws IOException {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 final class PeakMemory implements AutoCloseable {
   private final ProcessWatch watch = new ProcessWatch();
   private final Map<Role, Long> resident = new ConcurrentHashMap<>();
+  private final Map<Role, Long> anonymous = new ConcurrentHashMap<>();
   private final Map<Role, Long> mapped = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
@@ -30,6 +31,10 @@ final class PeakMemory implements AutoCloseable {
 
   long residentBytes(Role role) {
     return resident.getOrDefault(role, 0L);
+  }
+
+  long anonymousBytes(Role role) {
+    return anonymous.getOrDefault(role, 0L);
   }
 
   long mappedBytes(Role role) {
@@ -48,6 +53,7 @@ final class PeakMemory implements AutoCloseable {
         .ifPresent(
             sum -> {
               resident.merge(process.role(), sum.residentBytes(), Math::max);
+              anonymous.merge(process.role(), sum.anonymousBytes(), Math::max);
               mapped.merge(process.role(), sum.mappedBytes(), Math::max);
             });
   }
