@@ -9,8 +9,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A segment's objects that are not uploaded yet. See {@link SegmentFile}. */
-@SuppressWarnings("ArrayRecordComponent")
+/**
+ * A segment's objects that are not uploaded yet. See {@link SegmentFile}. Large ones last only as
+ * long as the {@link Scratch} that they were built in. Nobody may move their buffers' positions.
+ */
 public record BuiltSegment(
     ShardSet shards,
     int rowCount,
@@ -19,7 +21,7 @@ public record BuiltSegment(
     boolean noSettledRevisions,
     List<LargeRows> largeRows,
     long patchBytes,
-    byte[] rows,
+    ByteBuffer rows,
     List<BuiltIndex> indexes) {
 
   /** Its content, given where its objects are. */
@@ -40,10 +42,10 @@ public record BuiltSegment(
   /** Its content, given that its objects lie end to end from {@code offset} of {@code file}. */
   public Content at(String file, long offset) {
     var stored = new ArrayList<Index>();
-    long next = offset + rows.length;
+    long next = offset + rows.remaining();
     for (BuiltIndex index : indexes) {
       stored.add(index.at(file, next));
-      next += index.bytes().length;
+      next += index.bytes().remaining();
     }
     return with(objectAt(file, offset, rows), stored);
   }
@@ -53,22 +55,27 @@ public record BuiltSegment(
     Content named = at(file, offset);
     var carried = new ArrayList<Index>();
     for (Index index : named.indexes()) {
-      byte[] bytes = indexes.get(carried.size()).bytes();
+      byte[] bytes = SpillOutput.arrayOf(indexes.get(carried.size()).bytes());
       carried.add(new Index(index.field(), index.settings(), index.object().withLogged(bytes)));
     }
-    return with(named.rows().withLogged(rows), carried);
+    return with(named.rows().withLogged(SpillOutput.arrayOf(rows)), carried);
   }
 
   /** In the order of its content's. */
-  public List<byte[]> objects() {
+  public List<ByteBuffer> buffers() {
     var objects = new ArrayList<>(List.of(rows));
     indexes.forEach(index -> objects.add(index.bytes()));
     return objects;
   }
 
+  /** The same on the heap. */
+  public List<byte[]> objects() {
+    return buffers().stream().map(SpillOutput::arrayOf).toList();
+  }
+
   /** The bytes of all its objects. */
   public long length() {
-    return rows.length + indexes.stream().mapToLong(index -> index.bytes().length).sum();
+    return rows.remaining() + indexes.stream().mapToLong(index -> index.bytes().remaining()).sum();
   }
 
   /** What it will count against a node's budget. */
@@ -76,12 +83,11 @@ public record BuiltSegment(
     return charge(rows) + indexes.stream().mapToLong(index -> charge(index.bytes())).sum();
   }
 
-  private static long charge(byte[] bytes) {
-    return new StoredObject("", 0, bytes.length, 0).charge();
+  private static long charge(ByteBuffer bytes) {
+    return new StoredObject("", 0, bytes.remaining(), 0).charge();
   }
 
-  static StoredObject objectAt(String file, long offset, byte[] bytes) {
-    return new StoredObject(
-        file, offset, bytes.length, StoredObject.checksum(ByteBuffer.wrap(bytes)));
+  static StoredObject objectAt(String file, long offset, ByteBuffer bytes) {
+    return new StoredObject(file, offset, bytes.remaining(), StoredObject.checksum(bytes));
   }
 }

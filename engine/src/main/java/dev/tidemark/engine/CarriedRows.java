@@ -34,7 +34,7 @@ public final class CarriedRows {
   private final RowParser parser;
   private final long number;
   private final long began;
-  private final Engine engine;
+  private final SegmentBuilder builder;
 
   /**
    * @param rules the draft's
@@ -47,8 +47,9 @@ public final class CarriedRows {
       CollectionSpec from,
       long number,
       long began,
-      ObjectSource source) {
-    this.engine = engine;
+      ObjectSource source,
+      Scratch scratch) {
+    this.builder = new SegmentBuilder(engine, rules, scratch);
     this.draftRules = rules;
     this.collection = new RowMerge(engine, rules.withSpec(from), source);
     this.draft = new RowMerge(engine, rules, source);
@@ -312,6 +313,6 @@ public final class CarriedRows {
   }
 
   private RowConverter converter(CollectionSpec from, SegmentBuilder.Outputs outputs) {
-    return new SegmentBuilder(engine, draftRules).converter(from, true, outputs);
+    return builder.converter(from, true, outputs);
   }
 }

@@ -70,6 +70,19 @@ public interface Engine {
    */
   byte[] writeRows(CollectionSpec spec, List<SealedRow> rows);
 
+  /** The same bytes, which may be in {@code scratch} and not on the heap. */
+  default ByteBuffer writeRows(CollectionSpec spec, List<SealedRow> rows, Scratch scratch) {
+    return ByteBuffer.wrap(writeRows(spec, rows));
+  }
+
+  /**
+   * Whether it builds in the {@link Scratch} that it is given. If not, a worker's segments stay
+   * under a thirty-second of its heap.
+   */
+  default boolean buildsOnDisk() {
+    return false;
+  }
+
   /** Checks that a rows object from outside is one that {@link #writeRows} could have given. */
   default void checkRows(CollectionSpec spec, ByteBuffer object, List<SealedRow> rows) {
     InvalidObjectException.require(
@@ -87,6 +100,11 @@ public interface Engine {
 
   /** Reads a rows object in place. */
   RowTable readRows(CollectionSpec spec, ByteBuffer object);
+
+  /** The same for a job that may want only ids, or only some fields. */
+  default RowTable readRows(CollectionSpec spec, ObjectParts object) {
+    return readRows(spec, object.read(0, object.length()));
+  }
 
   /**
    * An index object, given its field of each row of one rows object, or null where missing.
@@ -107,8 +125,9 @@ public interface Engine {
   }
 
   /** As {@link #writeIndex}, for a rows object that an earlier release may have written. */
-  default byte[] rewriteIndex(IndexLabel label, ByteBuffer rows, List<@Nullable Object> values) {
-    return writeIndex(label, values, false);
+  default ByteBuffer rewriteIndex(
+      IndexLabel label, RowTable rows, List<@Nullable Object> values, Scratch scratch) {
+    return ByteBuffer.wrap(writeIndex(label, values, false));
   }
 
   /**
@@ -129,16 +148,16 @@ public interface Engine {
   }
 
   /**
-   * The same bytes as {@link #writeIndex}, for rows that come from other segments. It may take what
-   * it can from their indexes.
+   * As {@link #beginIndex}, for rows that come from other segments. It may take what it can from
+   * their indexes, and gives the same bytes as {@link #writeIndex}.
    */
-  default byte[] mergeIndex(
-      IndexLabel label,
+  default Function<IndexLabel, ByteBuffer> mergeIndex(
+      IndexLabel early,
       List<@Nullable Object> values,
       boolean urgent,
-      List<SealedRow> rows,
-      EarlierIndexes earlier) {
-    return writeIndex(label, values, urgent);
+      EarlierIndexes earlier,
+      Scratch scratch) {
+    return label -> ByteBuffer.wrap(writeIndex(label, values, urgent));
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.tidemark.engine;
 
-import static dev.tidemark.engine.InvalidObjectException.requireIntact;
-
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.IdWalk.Entry;
@@ -51,9 +49,13 @@ final class RowMerge {
 
   /** Every row of one segment, exactly as it is stored. */
   List<SealedRow> all(Content content) throws IOException {
+    return all(content, table(content.rows()));
+  }
+
+  List<SealedRow> all(Content content, RowTable table) {
     var asStored = new Segment(0, 0, Segment.Origin.COMPACT, content);
-    var piece = new PieceRows(Piece.whole(asStored), table(content.rows()));
-    var rows = new ArrayList<SealedRow>();
+    var piece = new PieceRows(Piece.whole(asStored), table);
+    var rows = new RowBuffer(parser);
     for (int row = 0; row < piece.table().size(); row++) {
       byte[] id = piece.table().id(row);
       rows.add(piece.read(ShardHash.shard(id, rules.spec().shards()), row, id, parser));
@@ -70,9 +72,10 @@ final class RowMerge {
   void survivors(List<Piece> inputs, @Nullable List<Piece> context, Sink sink) throws IOException {
     ShardSet shards = shardsOf(inputs);
     List<PieceRows> taken = open(inputs, shards);
-    List<PieceRows> others = open(context == null ? List.of() : bearingOn(taken, context), shards);
+    List<PieceRows> others =
+        openInParts(context == null ? List.of() : bearingOn(taken, context), shards);
     if (context != null && others.stream().anyMatch(rows -> rows.table().hasMarks())) {
-      others = open(context, shards);
+      others = openInParts(context, shards);
     }
     // Uploads are accepted for minutes, so no write that is still to come can be this old.
     long longAgo =
@@ -105,7 +108,7 @@ final class RowMerge {
     try {
       source.prefetch(List.copyOf(wanted.values()));
       for (var each : wanted.entrySet()) {
-        found.put(each.getKey(), requireIntact(each.getValue(), source.read(each.getValue())));
+        found.put(each.getKey(), source.readIntact(each.getValue()));
       }
     } catch (IOException | InvalidObjectException _) {
       // The rows are enough. If the store is down, the upload says so.
@@ -231,11 +234,33 @@ final class RowMerge {
     return context.stream().filter(piece -> piece.segment().change() >= since).toList();
   }
 
+  /**
+   * As {@link #open}, for pieces in which ids are looked up. Values are fetched as they are read.
+   */
+  List<PieceRows> openInParts(List<Piece> pieces, ShardSet shards) throws IOException {
+    List<StoredObject> objects =
+        pieces.stream()
+            .filter(piece -> !piece.isCut() && piece.shards().intersects(shards))
+            .map(piece -> piece.content().rows())
+            .filter(object -> !tables.containsKey(object))
+            .toList();
+    List<RowTable> opened =
+        source.openInParts(objects, parts -> engine.readRows(rules.spec(), parts));
+    for (int i = 0; i < objects.size(); i++) {
+      tables.put(objects.get(i), opened.get(i));
+    }
+    return open(pieces, shards);
+  }
+
   /** Those of the pieces that have any of these shards, with their rows. */
   List<PieceRows> open(List<Piece> pieces, ShardSet shards) throws IOException {
     List<Piece> needed =
         pieces.stream().filter(piece -> piece.shards().intersects(shards)).toList();
-    source.prefetch(needed.stream().map(piece -> piece.content().rows()).toList());
+    source.prefetch(
+        needed.stream()
+            .map(piece -> piece.content().rows())
+            .filter(object -> !tables.containsKey(object))
+            .toList());
     var opened = new ArrayList<PieceRows>();
     for (Piece piece : needed) {
       opened.add(

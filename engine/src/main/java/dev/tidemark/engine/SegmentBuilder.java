@@ -23,7 +23,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -32,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the objects of each kind of {@link Change}, for a worker or for a user's own pipeline. It
- * is safe to share between threads. Of its inputs it needs only the rows objects. It reads each
- * once, and checks its checksum.
+ * is safe to share between threads. Of its inputs it needs only the rows objects. It checks the
+ * checksum of all that it reads.
  */
 public final class SegmentBuilder {
   /**
@@ -43,18 +45,29 @@ public final class SegmentBuilder {
   private static final long MOST_BYTES_AT_ONCE = Runtime.getRuntime().maxMemory() / 256;
 
   private final Engine engine;
+  private final Scratch scratch;
   private final BuildRules rules;
   private final CollectionSpec spec;
 
+  /** It builds on the heap. */
   public SegmentBuilder(Engine engine, BuildRules rules) {
+    this(engine, rules, Scratch.HEAP);
+  }
+
+  /** What it builds lasts only until {@code scratch} is closed. */
+  public SegmentBuilder(Engine engine, BuildRules rules, Scratch scratch) {
     engine.requireFor(rules.spec());
     this.engine = engine;
     this.rules = rules;
+    this.scratch = scratch;
     this.spec = rules.spec();
   }
 
   /** Takes each segment of a change as soon as it is built. */
   public interface Outputs {
+    /** Called once the inputs are at hand, before the first row is held. It may wait. */
+    default void begin() throws IOException {}
+
     void add(BuiltSegment segment) throws IOException;
   }
 
@@ -182,7 +195,7 @@ public final class SegmentBuilder {
     var cutter =
         new SegmentCutter(rows -> build(rows, true, merge), rules, spanningLimit(), outputs);
     List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
-    List<PieceRows> rows = merge.open(earlier, FilterFold.shardsOf(deletes, pieces));
+    List<PieceRows> rows = merge.openInParts(earlier, FilterFold.shardsOf(deletes, pieces));
     merge.survivors(
         pieces,
         null,
@@ -219,11 +232,14 @@ public final class SegmentBuilder {
       throw Checks.bad("field " + Checks.quote(field) + " has no index");
     }
     var label = IndexLabel.of(Checks.field(spec, "index", field), settings, content);
-    ByteBuffer object = source.read(content.rows());
-    List<SealedRow> rows = new RowMerge(engine, rules, _ -> object.duplicate()).all(content);
+    RowTable table =
+        source
+            .openInParts(List.of(content.rows()), parts -> engine.readRows(spec, parts))
+            .getFirst();
+    List<SealedRow> rows = new RowMerge(engine, rules, source).all(content, table);
     int place = spec.fields().indexOf(label.field());
     return new BuiltIndex(
-        field, settings, engine.rewriteIndex(label, object, new FieldValues(place, rows)));
+        field, settings, engine.rewriteIndex(label, table, new FieldValues(place, rows), scratch));
   }
 
   /** The object of a {@link Content#isSummary summary} of these segments. */
@@ -295,7 +311,7 @@ public final class SegmentBuilder {
         false,
         List.of(),
         0,
-        engine.writeRows(spec, rows),
+        engine.writeRows(spec, rows, scratch),
         List.of());
   }
 
@@ -315,22 +331,19 @@ public final class SegmentBuilder {
         labels.add(new IndexLabel(field, settings, 0, 0, rows.size(), spans));
       }
     }
-    Supplier<List<Function<IndexLabel, byte[]>>> begun =
-        Parts.begin(
-            urgent && merge == null ? rows.size() : 0,
-            labels,
-            label -> beginIndex(label, rows, urgent, merge));
-    byte[] object = engine.writeRows(spec, rows);
-    int crc32c = StoredObject.checksum(ByteBuffer.wrap(object));
+    var begun = new ArrayList<Function<IndexLabel, ByteBuffer>>();
+    ByteBuffer object = writeRowsBeside(rows, labels, urgent, merge, begun);
+    int crc32c = StoredObject.checksum(object);
     var indexes = new ArrayList<BuiltIndex>();
-    for (Function<IndexLabel, byte[]> index : begun.get()) {
+    for (Function<IndexLabel, ByteBuffer> index : begun) {
       IndexLabel early = labels.get(indexes.size());
       var label =
           new IndexLabel(
-              early.field(), early.settings(), object.length, crc32c, rows.size(), spans);
+              early.field(), early.settings(), object.remaining(), crc32c, rows.size(), spans);
       indexes.add(new BuiltIndex(label.field().name(), label.settings(), index.apply(label)));
     }
-    long length = object.length + indexes.stream().mapToLong(it -> it.bytes().length).sum();
+    long length =
+        object.remaining() + indexes.stream().mapToLong(it -> it.bytes().remaining()).sum();
     var indexed = new long[rows.size()];
     for (int at = 0; at < labels.size(); at++) {
       addIndexBytes(labels.get(at), indexes.get(at), rows, RowSizes.shareOfPart(length), indexed);
@@ -341,23 +354,46 @@ public final class SegmentBuilder {
         counts.deletes(),
         counts.edits(),
         rows.stream().noneMatch(row -> row.mark().isSettledRevision()),
-        RowSizes.largeAmong(rows, indexed, object.length, length),
+        RowSizes.largeAmong(rows, indexed, object.remaining(), length),
         PatchSizes.of(rows, spec, sample -> build(sample, true).length()),
         object,
         List.copyOf(indexes));
   }
 
+  /** Returns the rows object, and adds each index to {@code begun}. */
+  private ByteBuffer writeRowsBeside(
+      List<SealedRow> rows,
+      List<IndexLabel> labels,
+      boolean urgent,
+      @Nullable RowMerge merge,
+      List<Function<IndexLabel, ByteBuffer>> begun) {
+    boolean isSeal = urgent && merge == null;
+    Supplier<List<Function<IndexLabel, ByteBuffer>>> indexes =
+        Parts.begin(
+            isSeal ? rows.size() : 0, labels, label -> beginIndex(label, rows, urgent, merge));
+    var object = new AtomicReference<ByteBuffer>();
+    Runnable writeRows = () -> object.set(engine.writeRows(spec, rows, scratch));
+    Runnable writeIndexes = () -> begun.addAll(indexes.get());
+    if (isSeal || rows.size() < JobCores.LEAST_ROWS) {
+      writeRows.run();
+      writeIndexes.run();
+    } else {
+      JobCores.runSideBySide(writeRows, writeIndexes);
+    }
+    return Objects.requireNonNull(object.get());
+  }
+
   /** Adds to each row what it would take of an index of {@code share} of the rows. */
   private void addIndexBytes(
       IndexLabel label, BuiltIndex index, List<SealedRow> rows, double share, long[] byRow) {
-    float[] known = engine.bytesByRow(label, ByteBuffer.wrap(index.bytes()), share);
+    float[] known = engine.bytesByRow(label, index.bytes().duplicate(), share);
     if (known != null) {
       Arrays.setAll(byRow, row -> byRow[row] + Math.round(known[row]));
       return;
     }
     int place = spec.fields().indexOf(label.field());
     long[] values = rows.stream().mapToLong(row -> valueBytes(row, place)).toArray();
-    double scale = (double) index.bytes().length / Math.max(1, Arrays.stream(values).sum());
+    double scale = (double) index.bytes().remaining() / Math.max(1, Arrays.stream(values).sum());
     Arrays.setAll(byRow, row -> byRow[row] + Math.round(scale * values[row]));
   }
 
@@ -372,16 +408,14 @@ public final class SegmentBuilder {
     return 0;
   }
 
-  private Function<IndexLabel, byte[]> beginIndex(
+  private Function<IndexLabel, ByteBuffer> beginIndex(
       IndexLabel early, List<SealedRow> rows, boolean urgent, @Nullable RowMerge merge) {
     List<@Nullable Object> values = new FieldValues(spec.fields().indexOf(early.field()), rows);
-    if (merge != null) {
-      return label ->
-          engine.mergeIndex(
-              label, values, urgent, rows, tables -> merge.indexesLike(label, tables));
+    if (urgent && merge == null) {
+      return engine.beginIndex(early, values).andThen(ByteBuffer::wrap);
     }
-    return urgent
-        ? engine.beginIndex(early, values)
-        : label -> engine.writeIndex(label, values, false);
+    Engine.EarlierIndexes earlier =
+        merge == null ? Engine.EarlierIndexes.NONE : tables -> merge.indexesLike(early, tables);
+    return engine.mergeIndex(early, values, urgent, earlier, scratch);
   }
 }

@@ -1,8 +1,8 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.RowParser;
 import dev.tidemark.model.BuildRules;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.util.ArrayUtil;
@@ -11,7 +11,7 @@ import org.apache.lucene.util.ArrayUtil;
  * Cuts a stream of rows, in order, into segments: one for all if they are small enough to span
  * shards, and otherwise as few for each shard as fit. It holds one segment's rows at a time.
  *
- * <p>Stored rows are copied, in a heap that goes with their bytes. A {@link DerivedRow} is built
+ * <p>Stored rows are copied, in a heap that goes with their number. A {@link DerivedRow} is built
  * from its values, so a segment also ends where those would take too much.
  */
 final class SegmentCutter implements RowMerge.Sink {
@@ -19,10 +19,10 @@ final class SegmentCutter implements RowMerge.Sink {
   private final SegmentBuilder.Outputs outputs;
   private final long limit;
   private final long spanningLimit;
-  private final List<SealedRow> rows = new ArrayList<>();
+  private final RowBuffer rows;
 
   /** The estimated bytes of each of {@link #rows}, and their sum. */
-  private long[] sizes = {};
+  private int[] sizes = {};
 
   private long held;
 
@@ -44,6 +44,7 @@ final class SegmentCutter implements RowMerge.Sink {
     this.limit = rules.maxSegmentBytes();
     this.spanningLimit = spanningLimit;
     allowance = limit;
+    rows = new RowBuffer(new RowParser(rules.spec()));
   }
 
   /** Has no segment built from more than so many estimated bytes. */
@@ -53,12 +54,15 @@ final class SegmentCutter implements RowMerge.Sink {
 
   @Override
   public void accept(SealedRow row, long bytes) throws IOException {
+    if (sizes.length == 0) {
+      outputs.begin();
+    }
     while (!fitsHeap(row)) {
       maySpan = false;
       finish();
     }
     sizes = ArrayUtil.grow(sizes, rows.size() + 1);
-    sizes[rows.size()] = bytes;
+    sizes[rows.size()] = Math.toIntExact(bytes);
     rows.add(row);
     held += bytes;
     maySpan &= held <= spanningLimit;
@@ -82,7 +86,7 @@ final class SegmentCutter implements RowMerge.Sink {
       BuiltSegment spanning = builder.apply(rows);
       if (spanning.charge() <= spanningLimit) {
         outputs.add(spanning);
-        rows.clear();
+        rows.dropFirst(rows.size());
         held = 0;
       }
     }
@@ -116,7 +120,7 @@ final class SegmentCutter implements RowMerge.Sink {
     }
     outputs.add(segment);
     System.arraycopy(sizes, count, sizes, 0, rows.size() - count);
-    rows.subList(0, count).clear();
+    rows.dropFirst(count);
     held -= bytes;
   }
 }

@@ -17,8 +17,7 @@ public record SegmentFile(String name, byte[] bytes, List<Content> contents) {
     var contents = new ArrayList<Content>();
     for (BuiltSegment segment : segments) {
       contents.add(segment.at(name, file.position()));
-      file.put(segment.rows());
-      segment.indexes().forEach(index -> file.put(index.bytes()));
+      segment.buffers().forEach(object -> file.put(object.duplicate()));
     }
     return new SegmentFile(name, file.array(), List.copyOf(contents));
   }

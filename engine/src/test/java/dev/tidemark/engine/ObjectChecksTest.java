@@ -134,8 +134,7 @@ class ObjectChecksTest extends ShelfTest {
                     "{'id':'a','title':'oak','rev':1,'look':[1,2,3,4]}",
                     "{'id':'b','_delete':true}"))
             .getFirst();
-    var objects = new ArrayList<>(List.of(built.rows()));
-    built.indexes().forEach(index -> objects.add(index.bytes()));
+    List<byte[]> objects = built.objects();
     for (byte[] bytes : objects) {
       for (int at = 0; at < bytes.length; at++) {
         for (int flip : new int[] {0x01, 0x7F, 0x80}) {

@@ -9,6 +9,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -71,7 +72,7 @@ class OlderTextIndexTest extends ShelfTest {
             .toList();
     IndexSettings settings = shelf.spec().indexes().get("title");
     var label = IndexLabel.of(shelf.spec().fields().getFirst(), settings, content);
-    var built = new BuiltIndex("title", settings, Format2.index(label, titles));
+    var built = new BuiltIndex("title", settings, ByteBuffer.wrap(Format2.index(label, titles)));
     return new Piece(piece.segment().with(shelf.upload(built)), piece.shards());
   }
 }

@@ -83,7 +83,7 @@ final class Shelf implements AutoCloseable {
 
   Index upload(BuiltIndex built) {
     String name = "file" + files.size();
-    files.put(name, built.bytes());
+    files.put(name, SpillOutput.arrayOf(built.bytes()));
     return built.at(name, 0);
   }
 

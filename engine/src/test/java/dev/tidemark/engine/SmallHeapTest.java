@@ -47,19 +47,22 @@ class SmallHeapTest {
   @ParameterizedTest
   @EnumSource
   void theHeapIsEnough(Work work, @TempDir Path folder) throws Exception {
-    Process child =
-        new ProcessBuilder(
+    runIn(HEAP_MIB, SmallHeapTest.class, work.name(), folder.toString());
+  }
+
+  static void runIn(int heapMib, Class<?> main, String... args) throws Exception {
+    var command =
+        new ArrayList<>(
+            List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
-                "-Xmx" + HEAP_MIB + "m",
+                "-Xmx" + heapMib + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:ActiveProcessorCount=4",
                 "-cp",
                 System.getProperty("java.class.path"),
-                SmallHeapTest.class.getName(),
-                work.name(),
-                folder.toString())
-            .redirectErrorStream(true)
-            .start();
+                main.getName()));
+    command.addAll(List.of(args));
+    Process child = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = child.inputReader().readAllAsString();
     assertThat(child.waitFor()).as(output).isZero();
   }
@@ -159,7 +162,8 @@ class SmallHeapTest {
     List<Piece> trail = List.copyOf(shelf.pieces);
     long filter = trail.getLast().segment().change();
     var built = new ArrayList<BuiltSegment>();
-    new CarriedRows(shelf.engine, shelf.rules, shelf.spec(), filter + 1, 0, shelf::read)
+    new CarriedRows(
+            shelf.engine, shelf.rules, shelf.spec(), filter + 1, 0, shelf::read, Scratch.HEAP)
         .replay(trail, List.of(filter), List.of(), 0, List.of(), built::add);
     assertThat(built.stream().mapToLong(BuiltSegment::charge).sum())
         .isLessThan(2 * trail.stream().mapToLong(piece -> piece.content().charge()).sum());

@@ -104,7 +104,8 @@ abstract class TrailTest extends EditingTest {
     var built = new ArrayList<BuiltSegment>();
     long number = shelf.lastNumber() + 1;
     job.run(
-        new CarriedRows(shelf.engine, shelf.rules, shelf.spec(), number, began, shelf::read),
+        new CarriedRows(
+            shelf.engine, shelf.rules, shelf.spec(), number, began, shelf::read, Scratch.HEAP),
         built::add);
     on(draft, () -> shelf.add(shelf.upload(built), Segment.Origin.FOLD));
   }

@@ -15,6 +15,9 @@ final class Distinct {
   /** Strings that are alike this far are sorted by comparing them. */
   private static final int DEEPEST = 64;
 
+  /** A table is at most half full, and from this length on three quarters, to spare the heap. */
+  private static final int ROOMY_SLOTS = 1 << 20;
+
   /** Differs between processes, so that no input can be made to collide. */
   private static final long MULTIPLIER =
       0x9E3779B97F4A7C15L ^ (Integer.toUnsignedLong(StringHelper.GOOD_FAST_HASH_SEED) << 1);
@@ -142,7 +145,7 @@ final class Distinct {
     starts[++size] = at + length;
     slots[slot] = key;
     slots[slot + 1] = (long) length << Integer.SIZE | size;
-    if (4L * size > slots.length) {
+    if (slots.length < ROOMY_SLOTS ? 4 * size > slots.length : size > slots.length / 8 * 3) {
       grow();
     }
     return size - 1;

@@ -7,13 +7,16 @@ import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.InvalidObjectException.OtherDefinition;
+import dev.tidemark.engine.ObjectParts;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.RowTable;
+import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SealedRow;
 import dev.tidemark.engine.Searchable;
 import dev.tidemark.engine.Slice;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.FieldType;
@@ -46,7 +49,12 @@ public final class FlatEngine implements Engine {
 
   @Override
   public byte[] writeRows(CollectionSpec spec, List<SealedRow> rows) {
-    return RowsWriter.write(spec, rows);
+    return SpillOutput.arrayOf(writeRows(spec, rows, Scratch.HEAP));
+  }
+
+  @Override
+  public ByteBuffer writeRows(CollectionSpec spec, List<SealedRow> rows, Scratch scratch) {
+    return RowsWriter.write(spec, rows, scratch);
   }
 
   /** A pipeline may also write format 2, which is the simpler to write. */
@@ -56,16 +64,22 @@ public final class FlatEngine implements Engine {
     if (header.fields() != spec.fields().size()) {
       throw new OtherDefinition("a rows object was built for fewer fields");
     }
-    Function<Boolean, byte[]> wanted =
+    Function<Boolean, ByteBuffer> wanted =
         roomy ->
             switch (header.format()) {
               case RowsHeader.FORMAT_2 -> RowsWriter.writeFormat2(spec, rows);
-              case RowsHeader.FORMAT -> RowsWriter.write(spec, rows, null, roomy);
-              default -> RowsWriter.write(spec, rows, StoredMarks.repeatedIn(rows), roomy);
+              case RowsHeader.FORMAT -> RowsWriter.write(spec, rows, null, roomy, Scratch.HEAP);
+              default ->
+                  RowsWriter.write(spec, rows, StoredMarks.repeatedIn(rows), roomy, Scratch.HEAP);
             };
     require(
-        Stream.of(true, false).map(wanted).map(ByteBuffer::wrap).anyMatch(object::equals),
+        Stream.of(true, false).map(wanted).anyMatch(object::equals),
         "a rows object is not laid out as its rows require");
+  }
+
+  @Override
+  public boolean buildsOnDisk() {
+    return true;
   }
 
   @Override
@@ -79,6 +93,11 @@ public final class FlatEngine implements Engine {
   }
 
   @Override
+  public RowTable readRows(CollectionSpec spec, ObjectParts object) {
+    return RowsObject.inParts(spec, object);
+  }
+
+  @Override
   public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values, boolean urgent) {
     return IndexObject.write(label, values, urgent, IndexObject.formatFor(label, urgent));
   }
@@ -86,31 +105,35 @@ public final class FlatEngine implements Engine {
   @Override
   public Function<IndexLabel, byte[]> beginIndex(IndexLabel early, List<@Nullable Object> values) {
     return IndexObject.begin(
-        early, values, EarlierIndexes.NONE, true, IndexObject.formatFor(early, true));
+            early,
+            values,
+            EarlierIndexes.NONE,
+            true,
+            IndexObject.formatFor(early, true),
+            Scratch.HEAP)
+        .andThen(SpillOutput::arrayOf);
   }
 
   @Override
-  public byte[] mergeIndex(
-      IndexLabel label,
+  public Function<IndexLabel, ByteBuffer> mergeIndex(
+      IndexLabel early,
       List<@Nullable Object> values,
       boolean urgent,
-      List<SealedRow> rows,
-      EarlierIndexes earlier) {
-    return IndexObject.begin(label, values, earlier, urgent, IndexObject.formatFor(label, urgent))
-        .apply(label);
+      EarlierIndexes earlier,
+      Scratch scratch) {
+    return IndexObject.begin(
+        early, values, earlier, urgent, IndexObject.formatFor(early, urgent), scratch);
   }
 
   /** Rows of format 2 have no floats for a vector index to read, so theirs brings its own. */
   @Override
-  public byte[] rewriteIndex(IndexLabel label, ByteBuffer rows, List<@Nullable Object> values) {
+  public ByteBuffer rewriteIndex(
+      IndexLabel label, RowTable rows, List<@Nullable Object> values, Scratch scratch) {
     boolean ownFloats =
-        label.field().type() == FieldType.VECTOR
-            && RowsHeader.read(rows).format() == RowsHeader.FORMAT_2;
-    return IndexObject.write(
-        label,
-        values,
-        false,
-        ownFloats ? IndexObject.FORMAT_2 : IndexObject.formatFor(label, false));
+        label.field().type() == FieldType.VECTOR && ((RowsObject) rows).stored() == null;
+    int format = ownFloats ? IndexObject.FORMAT_2 : IndexObject.formatFor(label, false);
+    return IndexObject.begin(label, values, EarlierIndexes.NONE, false, format, scratch)
+        .apply(label);
   }
 
   @Override

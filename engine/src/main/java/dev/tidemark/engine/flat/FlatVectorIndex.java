@@ -4,6 +4,7 @@ import static dev.tidemark.engine.InvalidObjectException.require;
 
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.util.Objects;
 import org.apache.lucene.codecs.hnsw.FlatVectorScorerUtil;
 import org.apache.lucene.index.VectorSimilarityFunction;
 import org.apache.lucene.search.KnnCollector;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.VectorUtil;
 import org.apache.lucene.util.hnsw.HnswGraphSearcher;
@@ -55,7 +55,7 @@ final class FlatVectorIndex implements VectorIndex {
   }
 
   static void write(
-      ByteBuffersDataOutput out,
+      SpillOutput out,
       IndexSettings.Vector settings,
       List<@Nullable Object> values,
       Field field,
@@ -73,7 +73,8 @@ final class FlatVectorIndex implements VectorIndex {
     }
     out.writeByte((byte) (sketched ? 1 : 0));
     if (sketched) {
-      out.writeBytes(Sketches.of(values, field.dimensions()));
+      ByteBuffer sketches = Sketches.of(values, field.dimensions());
+      out.writeBytes(sketches, sketches.position(), sketches.remaining());
     }
     graph.write(out, settings, values.size());
   }

@@ -1,26 +1,31 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.Int8Vector;
+import dev.tidemark.engine.JobCores;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.lucene.codecs.hnsw.DefaultFlatVectorScorer;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.index.VectorSimilarityFunction;
-import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.hnsw.HnswBuilder;
+import org.apache.lucene.util.hnsw.HnswConcurrentMergeBuilder;
 import org.apache.lucene.util.hnsw.HnswGraph;
 import org.apache.lucene.util.hnsw.HnswGraphBuilder;
 import org.apache.lucene.util.hnsw.NeighborArray;
 import org.apache.lucene.util.hnsw.OnHeapHnswGraph;
+import org.apache.lucene.util.hnsw.RandomVectorScorerSupplier;
 
 /**
  * Writes a {@link Graph}. Lucene numbers the vectors from 0, and those are its <em>nodes</em>.
@@ -32,16 +37,23 @@ import org.apache.lucene.util.hnsw.OnHeapHnswGraph;
 final class GraphWriter {
   private static final long SEED = 42;
 
+  /**
+   * A graph gets a thread for so many nodes. With more than one, its links depend on their timing.
+   */
+  private static final int NODES_PER_THREAD = 10_000;
+
   private final Field field;
 
   /** A quantized field's vectors wait as digits, or the heap would hold four times its segment. */
   private final List<byte[]> digits = new ArrayList<>();
 
   private final List<float[]> vectors = new ArrayList<>();
-  private final List<Integer> rowOfNode = new ArrayList<>();
+  private final IntArrayList rowOfNode = new IntArrayList();
 
-  private final Map<Long, Integer> lastWithVector = new HashMap<>();
-  private final Map<Integer, Integer> nextInChain = new HashMap<>();
+  /** By fingerprint, the last row with it plus one. */
+  private final LongIntHashMap lastWithVector = new LongIntHashMap();
+
+  private final IntIntHashMap nextInChain = new IntIntHashMap();
 
   GraphWriter(Field field) {
     this.field = field;
@@ -49,8 +61,8 @@ final class GraphWriter {
 
   /** Rows must come in order, and vectors at unit length. */
   void add(int row, float[] vector) {
-    Integer twin = lastWithVector.put(fingerprint(vector), row);
-    if (twin != null) {
+    int twin = lastWithVector.put(fingerprint(vector), row + 1) - 1;
+    if (twin >= 0) {
       nextInChain.put(twin, row);
       return;
     }
@@ -72,8 +84,7 @@ final class GraphWriter {
   }
 
   /** With no vectors, it writes that there is no graph. */
-  void write(ByteBuffersDataOutput out, IndexSettings.Vector settings, int rows)
-      throws IOException {
+  void write(SpillOutput out, IndexSettings.Vector settings, int rows) throws IOException {
     if (rowOfNode.isEmpty()) {
       out.writeInt(0);
       return;
@@ -86,9 +97,7 @@ final class GraphWriter {
             : DefaultFlatVectorScorer.INSTANCE.getRandomVectorScorerSupplier(
                 VectorSimilarityFunction.COSINE,
                 ByteVectorValues.fromBytes(digits, field.dimensions()));
-    OnHeapHnswGraph graph =
-        HnswGraphBuilder.create(scorers, settings.m(), settings.efConstruction(), SEED)
-            .build(rowOfNode.size());
+    OnHeapHnswGraph graph = builder(scorers, settings).build(rowOfNode.size());
     out.writeInt(graph.numLevels());
     out.writeInt(rowOfNode.get(graph.entryNode()));
     out.writeInt(settings.m());
@@ -97,8 +106,20 @@ final class GraphWriter {
     }
   }
 
+  private HnswBuilder builder(RandomVectorScorerSupplier scorers, IndexSettings.Vector settings)
+      throws IOException {
+    int threads = Math.min(JobCores.COUNT, rowOfNode.size() / NODES_PER_THREAD);
+    int m = settings.m();
+    var alone =
+        HnswGraphBuilder.create(scorers, m, settings.efConstruction(), SEED, rowOfNode.size());
+    return threads < 2
+        ? alone
+        : new HnswConcurrentMergeBuilder(
+            JobCores.TASKS, threads, scorers, m, settings.efConstruction(), alone.getGraph(), null);
+  }
+
   private void writeLevel(
-      ByteBuffersDataOutput out, OnHeapHnswGraph graph, int level, int rows, int mostLinks)
+      SpillOutput out, OnHeapHnswGraph graph, int level, int rows, int mostLinks)
       throws IOException {
     HnswGraph.NodesIterator nodes = graph.getSortedNodes(level);
     int size = level == 0 ? rows : nodes.size();

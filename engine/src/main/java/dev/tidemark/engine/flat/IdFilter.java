@@ -2,9 +2,9 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.engine.SealedRow;
+import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 
 /**
  * A Bloom filter of a segment's ids, which turns away 99 in 100 of those that it lacks by reading
@@ -18,7 +18,7 @@ record IdFilter(ByteBuffer bytes, int at, int from, int to) {
   private static final int ROWS_PER_WORD = 5;
   private static final int BITS_PER_ID = 5;
 
-  static void write(ByteBuffersDataOutput out, List<SealedRow> rows, int[] starts) {
+  static void write(SpillOutput out, List<SealedRow> rows, int[] starts) {
     var words = new long[rows.size() / ROWS_PER_WORD + 1];
     for (SealedRow row : rows) {
       long hash = RowTable.hashOf(row.id());

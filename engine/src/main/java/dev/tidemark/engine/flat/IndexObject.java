@@ -5,6 +5,8 @@ import static dev.tidemark.engine.InvalidObjectException.require;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.engine.Scratch;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
@@ -15,7 +17,6 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexInput;
 import org.jspecify.annotations.Nullable;
@@ -48,19 +49,23 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
   }
 
   static byte[] write(IndexLabel label, List<@Nullable Object> values, boolean urgent, int format) {
-    return begin(label, values, Engine.EarlierIndexes.NONE, urgent, format).apply(label);
+    return SpillOutput.arrayOf(
+        begin(label, values, Engine.EarlierIndexes.NONE, urgent, format, Scratch.HEAP)
+            .apply(label));
   }
 
   /** Writes the body, which does not depend on the length and checksum of the rows. */
-  static Function<IndexLabel, byte[]> begin(
+  static Function<IndexLabel, ByteBuffer> begin(
       IndexLabel label,
       List<@Nullable Object> values,
       Engine.EarlierIndexes earlier,
       boolean urgent,
-      int format) {
-    var out = new ByteBuffersDataOutput();
+      int format,
+      Scratch scratch) {
+    SpillOutput out = scratch.newOutput();
     if (label.settings() instanceof IndexSettings.Text text) {
-      int written = TextIndexWriter.write(out, text.fullName(), values, earlier, format);
+      int written =
+          new TextIndexWriter(out, text.fullName(), values.size(), format).write(values, earlier);
       return whole -> join(written, whole, out);
     }
     try {
@@ -78,19 +83,17 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     return whole -> join(format, whole, out);
   }
 
-  private static byte[] join(int format, IndexLabel label, ByteBuffersDataOutput body) {
-    var head = new ByteBuffersDataOutput();
-    head.writeInt(MAGIC);
-    head.writeInt(format);
+  private static ByteBuffer join(int format, IndexLabel label, SpillOutput body) {
+    SpillOutput object = body.newSibling();
+    object.writeInt(MAGIC);
+    object.writeInt(format);
     try {
-      writeLabel(head, label);
+      writeLabel(object, label);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    var object = ByteBuffer.allocate(Math.toIntExact(head.size() + body.size()));
-    head.toBufferList().forEach(object::put);
-    body.toBufferList().forEach(object::put);
-    return object.array();
+    object.take(body);
+    return object.finish();
   }
 
   /** The format of an object that {@link #read} has taken. */

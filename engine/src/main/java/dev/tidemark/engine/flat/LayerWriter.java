@@ -1,12 +1,12 @@
 package dev.tidemark.engine.flat;
 
-import java.nio.ByteBuffer;
+import dev.tidemark.engine.Scratch;
+import dev.tidemark.engine.SpillOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -20,7 +20,7 @@ final class LayerWriter {
         Comparator.comparingLong(cell -> (long) cell.slot << Integer.SIZE | cell.row);
   }
 
-  private final ByteBuffersDataOutput out = new ByteBuffersDataOutput();
+  private final SpillOutput out = Scratch.HEAP.newOutput();
 
   /** The present slot's sections, oldest first, and its new cells, which count as one more. */
   private final List<Layer.Section> sections = new ArrayList<>();
@@ -69,7 +69,7 @@ final class LayerWriter {
       while (to < cells.size() && cells.get(to).slot == slot) {
         to++;
       }
-      offsets[slot] = Math.toIntExact(out.size());
+      offsets[slot] = out.size();
       writeSection(slot, beneath, merged, cells.subList(from, to));
       slots.set(slot, rows.length > 0);
     }
@@ -78,7 +78,7 @@ final class LayerWriter {
       out.writeInt(offsets[slot]);
     }
     out.writeShort((short) slots.cardinality());
-    return new Layer(ByteBuffer.wrap(out.toArrayCopy()), beneath.size());
+    return new Layer(out.finish(), beneath.size());
   }
 
   private void writeSection(int slot, RowsObject beneath, List<Layer> merged, List<Cell> cells) {
@@ -135,17 +135,18 @@ final class LayerWriter {
   }
 
   private void writeNotes() {
-    var notes = new Strings.Writer(rows.length, Long.BYTES * rows.length);
+    var notes = new Strings.Writer(out);
+    var note = new BytesRefBuilder();
     for (int at = 0; at < rows.length; at++) {
       if (sources[at] < sections.size()) {
-        ((Layer.Notes) sections.get(sources[at])).byIndex().append(indexes[at], notes.bytes);
+        ((Layer.Notes) sections.get(sources[at])).byIndex().append(indexes[at], note);
+        notes.add(note.get());
+        note.clear();
       } else {
-        byte[] note = fresh.get(indexes[at]).values.getFirst();
-        notes.bytes.append(note, 0, note.length);
+        notes.add(new BytesRef(fresh.get(indexes[at]).values.getFirst()));
       }
-      notes.endString();
     }
-    notes.write(out);
+    notes.finish();
   }
 
   /** The merged layers, which have the {@code known} rows, spare it a look at those. */

@@ -1,9 +1,8 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
-import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.util.BitUtil;
 
 /**
  * An array of numbers from 0 up, each up to 4 or else 8 bytes wide, read in place.
@@ -15,8 +14,6 @@ import org.apache.lucene.util.BitUtil;
 final class Numbers {
   /** The width of an array that takes no bytes, because each number is its own index. */
   static final int COUNTING = -1;
-
-  private static final int CHUNK = 2_048;
 
   private final ByteBuffer bytes;
   private final int width;
@@ -41,12 +38,12 @@ final class Numbers {
         : highest >>> 8 == 0 ? 1 : highest >>> 16 == 0 ? 2 : highest >>> 31 == 0 ? 4 : 8;
   }
 
-  static void writeWithWidth(ByteBuffersDataOutput out, long[] values) {
+  static void writeWithWidth(SpillOutput out, long[] values) {
     writeWithWidth(out, values, false);
   }
 
   /** {@code roomy} ones are at least four bytes wide. */
-  static void writeWithWidth(ByteBuffersDataOutput out, long[] values, boolean roomy) {
+  static void writeWithWidth(SpillOutput out, long[] values, boolean roomy) {
     long bits = roomy ? Integer.MAX_VALUE : 0;
     for (long value : values) {
       bits |= value;
@@ -54,29 +51,22 @@ final class Numbers {
     int width = widthOf(bits);
     out.writeByte((byte) width);
     for (int i = 0; width > 0 && i < values.length; i++) {
-      writeOne(out, values[i], width);
+      out.writeLowBytes(values[i], width);
     }
   }
 
-  static void write(ByteBuffersDataOutput out, int[] values, int width) {
-    // Each is put as four bytes, and the next overwrites those that it does not need.
-    var chunk = new byte[Math.min(values.length, CHUNK) * width + Integer.BYTES];
-    for (int from = 0; width > 0 && from < values.length; from += CHUNK) {
-      int count = Math.min(CHUNK, values.length - from);
-      for (int i = 0; i < count; i++) {
-        BitUtil.VH_LE_INT.set(chunk, i * width, values[from + i]);
-      }
-      out.writeBytes(chunk, 0, count * width);
+  static void writeWithWidth(SpillOutput out, int[] values) {
+    int bits = 0;
+    for (int value : values) {
+      bits |= value;
     }
+    out.writeByte((byte) widthOf(bits));
+    write(out, values, widthOf(bits));
   }
 
-  static void writeOne(ByteBuffersDataOutput out, long value, int width) {
-    switch (width) {
-      case 0 -> {}
-      case 1 -> out.writeByte((byte) value);
-      case 2 -> out.writeShort((short) value);
-      case 4 -> out.writeInt((int) value);
-      default -> out.writeLong(value);
+  static void write(SpillOutput out, int[] values, int width) {
+    for (int i = 0; width > 0 && i < values.length; i++) {
+      out.writeLowBytes(values[i], width);
     }
   }
 

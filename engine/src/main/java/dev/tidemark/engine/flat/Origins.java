@@ -25,14 +25,13 @@ final class Origins {
 
   final int[] rowOf;
 
-  /** By row, in place of a source. */
-  private final @Nullable PackedRows[] packedIn;
+  /** By row, in place of a source. It is empty if no row is packed. */
+  private @Nullable PackedRows[] packedIn = {};
 
   Origins(List<SealedRow> rows) {
     this.rows = rows;
     sourceOf = new int[rows.size()];
     rowOf = new int[rows.size()];
-    packedIn = new PackedRows[rows.size()];
     var places = new IdentityHashMap<RowsObject, Integer>(2);
     for (int row = 0; row < sourceOf.length; row++) {
       find(row, places);
@@ -43,14 +42,15 @@ final class Origins {
     RowFields fields = rows.get(row).fields();
     sourceOf[row] = NONE;
     if (fields instanceof PackedRows.Fields packed) {
+      packedIn = packedIn.length > 0 ? packedIn : new PackedRows[sourceOf.length];
       packedIn[row] = packed.owner();
       rowOf[row] = packed.row;
     } else if (fields instanceof StoredRows.Fields stored) {
-      Integer place = places.get(stored.object());
+      Integer place = places.get(stored.table());
       if (place == null) {
         place = sources.size();
-        places.put(stored.object(), place);
-        sources.add(stored.object());
+        places.put(stored.table(), place);
+        sources.add(stored.table());
       }
       sourceOf[row] = place;
       rowOf[row] = stored.row;
@@ -59,7 +59,7 @@ final class Origins {
 
   /** As {@link PackedRows#read}. */
   boolean packed(int row, int place, BytesRef into) {
-    PackedRows packed = packedIn[row];
+    PackedRows packed = packedIn.length == 0 ? null : packedIn[row];
     return packed != null && packed.read(rowOf[row], place, into);
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.Scratch;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.analysis.Analysis;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,7 +12,6 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 
 /**
  * For each start of a word that has many {@link Completions}, their rows, joined when the index is
@@ -55,7 +56,7 @@ final class PrefixLists {
   }
 
   /** Writes the lists that save most, until the next would pass {@code room} bytes. */
-  static void write(ByteBuffersDataOutput out, TextIndex index, Analysis analysis, long room) {
+  static void write(SpillOutput out, TextIndex index, Analysis analysis, long room) {
     var costBefore = new long[index.size() + 1];
     for (int t = 0; t < index.size(); t++) {
       costBefore[t + 1] = costBefore[t] + TERM_COST + index.count(t);
@@ -101,18 +102,17 @@ final class PrefixLists {
           if (index.isRepeated(place)) {
             index.forEachPosting(
                 place,
-                _ -> true,
-                (_, row, repeats) -> mostRepeats[row] = (char) Math.max(mostRepeats[row], repeats));
+                (row, repeats) -> mostRepeats[row] = (char) Math.max(mostRepeats[row], repeats));
           }
         });
     int[] repeating =
         IntStream.range(0, index.rows()).filter(row -> mostRepeats[row] > 0).toArray();
-    var out = new ByteBuffersDataOutput();
+    var out = Scratch.HEAP.newOutput();
     Arrays.stream(all.words, 0, all.length).forEach(out::writeLong);
     out.writeInt(repeating.length);
     Numbers.writeWithWidth(out, IntStream.of(repeating).asLongStream().toArray());
     Numbers.writeWithWidth(
         out, IntStream.of(repeating).mapToLong(row -> mostRepeats[row]).toArray());
-    return out.toArrayCopy();
+    return SpillOutput.arrayOf(out.read());
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.InvalidObjectException.OtherDefinition;
 import dev.tidemark.engine.Layers;
+import dev.tidemark.engine.ObjectParts;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.model.CollectionSpec;
@@ -25,7 +26,11 @@ final class RowsObject implements RowTable {
   private static final int MOST_KEPT_READERS = 24;
 
   private final CollectionSpec spec;
+
+  /** All of the object, unless it is read in {@link #parts}. */
   private final ByteBuffer bytes;
+
+  private final @Nullable RowsParts parts;
   private final RowsHeader header;
   private final int size;
   private final int[] starts;
@@ -37,7 +42,7 @@ final class RowsObject implements RowTable {
 
   private final @Nullable StoredRows stored;
   private final @Nullable StoredMarks marks;
-  private final int idFilter;
+  private final Part idFilter;
 
   private final @Nullable Column[] columns;
 
@@ -46,10 +51,20 @@ final class RowsObject implements RowTable {
 
   /** Rows of {@code spec}, which may have gained fields since they were written. */
   RowsObject(CollectionSpec spec, ByteBuffer object) {
+    this(spec, object, null);
+  }
+
+  /** It fetches ids and marks at once, and each field when that is first read. */
+  static RowsObject inParts(CollectionSpec spec, ObjectParts object) {
+    return new RowsObject(spec, object.read(0, RowsParts.HEAD_BYTES), object);
+  }
+
+  private RowsObject(CollectionSpec spec, ByteBuffer object, @Nullable ObjectParts rest) {
     this.spec = spec;
     layered = null;
     header = RowsHeader.read(object);
     bytes = object.slice().order(ByteOrder.LITTLE_ENDIAN);
+    parts = rest == null ? null : new RowsParts(rest, header);
     try {
       if (!new RowLayout(header.fields(), header.layout()).suits(spec)) {
         throw new OtherDefinition(
@@ -57,16 +72,20 @@ final class RowsObject implements RowTable {
       }
       starts = header.starts();
       size = starts[starts.length - 1];
-      seals = Numbers.readWithWidth(bytes, header.length());
-      ids = new Strings(bytes, seals.end(size));
+      Part first = partAt(header.length());
+      seals = Numbers.readWithWidth(first.bytes(), first.at());
+      ids = new Strings(first.bytes(), seals.end(size));
       boolean old = header.format() == RowsHeader.FORMAT_2;
-      json = old ? new Strings(bytes, header.lastPartAt(0)) : null;
+      json = old ? partAt(header.lastPartAt(0)).strings() : null;
       stored = old ? null : new StoredRows(this, spec.fields(), bytes, header);
       columns = new Column[keptReaders(bytes, header)];
       int marksAt = header.lastPartAt(RowsHeader.MARKS);
-      idFilter = header.lastPartAt(RowsHeader.ID_FILTER);
+      int filterAt = header.lastPartAt(RowsHeader.ID_FILTER);
+      idFilter = partAt(filterAt);
       byte[] firstId = header.format() >= RowsHeader.FORMAT_4 ? ids.get(0) : null;
-      marks = marksAt == idFilter ? null : new StoredMarks(bytes, marksAt, size, firstId);
+      Part marked = partAt(marksAt);
+      marks =
+          marksAt == filterAt ? null : new StoredMarks(marked.bytes(), marked.at(), size, firstId);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new InvalidObjectException("a rows object is malformed", e);
     }
@@ -76,6 +95,7 @@ final class RowsObject implements RowTable {
     layered = new LayeredColumns(rows, layers);
     spec = rows.spec;
     bytes = rows.bytes;
+    parts = rows.parts;
     header = rows.header;
     size = rows.size;
     starts = rows.starts;
@@ -105,6 +125,20 @@ final class RowsObject implements RowTable {
     return spec;
   }
 
+  /** One part of the object, and where it starts in the buffer that has it. */
+  record Part(ByteBuffer bytes, int at) {
+    Strings strings() {
+      return new Strings(bytes, at);
+    }
+  }
+
+  /** {@code start} is a place that the header gives. */
+  Part partAt(int start) {
+    return parts == null
+        ? new Part(bytes, start)
+        : new Part(parts.startingAt(start), RowsParts.MARGIN);
+  }
+
   /**
    * How many of the first fields keep their readers: as many as the object's charge has heap for.
    */
@@ -121,6 +155,11 @@ final class RowsObject implements RowTable {
   /** How many of the collection's fields it was written with. Its rows lack any later one. */
   int fieldCount() {
     return header.fields();
+  }
+
+  /** The bytes of its ids and fields. */
+  int valuesLength() {
+    return header.lastPartAt(RowsHeader.SHAPES);
   }
 
   void checkAgainst(Content content) {
@@ -166,10 +205,10 @@ final class RowsObject implements RowTable {
   }
 
   private Column readColumn(int field) {
-    int at = header.columnAt(field);
+    Part part = partAt(header.columnAt(field));
     return stored == null
-        ? new Column(Column.SINGLE, bytes, at, size)
-        : new Column(bytes.get(at), bytes, at + 1, size);
+        ? new Column(Column.SINGLE, part.bytes(), part.at(), size)
+        : new Column(part.bytes().get(part.at()), part.bytes(), part.at() + 1, size);
   }
 
   /** A field's vectors, or null if it was written in format 2 or before the field was added. */
@@ -270,7 +309,8 @@ final class RowsObject implements RowTable {
   public int mayHold(int shard, long[] idHashes, int[] maybe) {
     return stored == null
         ? RowTable.super.mayHold(shard, idHashes, maybe)
-        : new IdFilter(bytes, idFilter, start(shard), start(shard + 1)).ask(idHashes, maybe);
+        : new IdFilter(idFilter.bytes(), idFilter.at(), start(shard), start(shard + 1))
+            .ask(idHashes, maybe);
   }
 
   @Override

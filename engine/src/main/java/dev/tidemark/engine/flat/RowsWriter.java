@@ -3,9 +3,12 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.engine.JobCores;
 import dev.tidemark.engine.Parts;
 import dev.tidemark.engine.RepeatedSteps;
+import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SealedRow;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -17,7 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  * row, so a compaction never has whole rows on the heap.
  */
 final class RowsWriter {
+  private static final int PART_HEAP_PER_ROW = 16;
+
   private final CollectionSpec spec;
   private final Origins origins;
   private final List<SealedRow> rows;
-  private final List<Consumer<ByteBuffersDataOutput>> parts = new ArrayList<>();
+  private final List<Consumer<SpillOutput>> parts = new ArrayList<>();
   private final int[] starts;
   private long newestSeal;
 
@@ -66,16 +71,17 @@ final class RowsWriter {
             >= 0;
   }
 
-  static byte[] write(CollectionSpec spec, List<SealedRow> rows) {
-    return write(spec, rows, StoredMarks.repeatedIn(rows), true);
+  static ByteBuffer write(CollectionSpec spec, List<SealedRow> rows, Scratch scratch) {
+    return write(spec, rows, StoredMarks.repeatedIn(rows), true, scratch);
   }
 
   /** It has the lowest format that can hold the rows and what is {@code repeated}. */
-  static byte[] write(
+  static ByteBuffer write(
       CollectionSpec spec,
       List<SealedRow> rows,
       @Nullable RepeatedSteps repeated,
-      boolean mayKeepRoom) {
+      boolean mayKeepRoom,
+      Scratch scratch) {
     var writer = new RowsWriter(spec, rows, mayKeepRoom);
     for (int place = 0; place < spec.fields().size(); place++) {
       writer.addField(place);
@@ -84,12 +90,12 @@ final class RowsWriter {
     writer.parts.add(out -> StoredMarks.write(out, rows, repeated, writer.roomy));
     writer.parts.add(out -> IdFilter.write(out, rows, writer.starts));
     if (quantizes(spec)) {
-      return writer.finish(RowsHeader.FORMAT_6);
+      return writer.finish(scratch, RowsHeader.FORMAT_6);
     }
     if (rows.stream().anyMatch(SealedRow::isNewInFormat5)) {
-      return writer.finish(RowsHeader.FORMAT_5);
+      return writer.finish(scratch, RowsHeader.FORMAT_5);
     }
-    return writer.finish(repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
+    return writer.finish(scratch, repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
   }
 
   private static boolean quantizes(CollectionSpec spec) {
@@ -97,15 +103,19 @@ final class RowsWriter {
   }
 
   /** What a pipeline that writes format 2 must have written. */
-  static byte[] writeFormat2(CollectionSpec spec, List<SealedRow> rows) {
+  static ByteBuffer writeFormat2(CollectionSpec spec, List<SealedRow> rows) {
     InvalidObjectException.require(!quantizes(spec), "format 2 cannot hold a quantized field");
     var writer = new RowsWriter(spec, rows, false);
     for (int place = 0; place < spec.fields().size(); place++) {
+      int field = place;
       boolean text = spec.fields().get(place).type() == FieldType.TEXT;
-      writer.parts.add(text ? _ -> {} : new ColumnWriter(writer.origins, place)::writeSingle);
+      writer.parts.add(
+          text
+              ? _ -> {}
+              : out -> new ColumnWriter(writer.origins, field, out.newSibling()).writeSingle(out));
     }
     writer.parts.add(out -> Strings.write(out, rows.stream().map(SealedRow::json).toList()));
-    return writer.finish(RowsHeader.FORMAT_2);
+    return writer.finish(Scratch.HEAP, RowsHeader.FORMAT_2);
   }
 
   private void addField(int place) {
@@ -113,7 +123,7 @@ final class RowsWriter {
     parts.add(
         field.type() == FieldType.TEXT
             ? _ -> {}
-            : out -> new ColumnWriter(origins, place).write(out));
+            : out -> new ColumnWriter(origins, place, out.newSibling()).write(out));
     parts.add(
         switch (field.type()) {
           case TEXT, DATE -> out -> TextsWriter.write(out, origins, place);
@@ -122,19 +132,20 @@ final class RowsWriter {
         });
   }
 
-  private void writeSealsAndIds(ByteBuffersDataOutput out) {
+  private void writeSealsAndIds(SpillOutput out) {
     var seals = new long[rows.size()];
-    var ids = new ArrayList<byte[]>(rows.size());
-    for (SealedRow row : rows) {
-      seals[ids.size()] = row.seal();
-      ids.add(row.id());
+    var ids = new Strings.Writer(out);
+    for (int at = 0; at < seals.length; at++) {
+      SealedRow row = rows.get(at);
+      seals[at] = row.seal();
+      ids.add(new BytesRef(row.id()));
     }
     Numbers.writeWithWidth(out, seals, roomy);
-    Strings.write(out, ids);
+    ids.finish();
   }
 
   /** The distinct shapes as they first occur, and each row's among them from 1, or 0 for none. */
-  private void writeShapes(ByteBuffersDataOutput out) {
+  private void writeShapes(SpillOutput out) {
     var shapes = new Distinct();
     var byRow = new int[rows.size()];
     for (int row = 0; row < byRow.length; row++) {
@@ -148,34 +159,43 @@ final class RowsWriter {
     Numbers.write(out, byRow, Numbers.widthOf(shapes.size()));
   }
 
-  /** A writer waits for new rows. Stored ones are a job's, which keeps to its one core. */
-  private byte[] finish(int format) {
-    var body = new ArrayList<ByteBuffersDataOutput>();
-    var offsets = new int[parts.size()];
-    if (Parts.areParallel(rows.size()) && origins.sources.isEmpty()) {
-      body.addAll(Parts.map(rows.size(), parts, RowsWriter::written));
-      Arrays.setAll(
-          offsets,
-          part -> Math.toIntExact((part == 0 ? 0 : offsets[part - 1]) + body.get(part).size()));
-    } else {
-      body.add(new ByteBuffersDataOutput());
-      for (int part = 0; part < offsets.length; part++) {
-        parts.get(part).accept(body.getFirst());
-        offsets[part] = Math.toIntExact(body.getFirst().size());
-      }
+  private ByteBuffer finish(Scratch scratch, int format) {
+    var offsets = new int[parts.size() - 1];
+    var header = new RowsHeader(format, RowLayout.of(spec).digest(), newestSeal, starts, offsets);
+    var head = new byte[header.length()];
+    SpillOutput out = scratch.newOutput();
+    out.writeBytes(head);
+    List<Consumer<SpillOutput>> inOrder = sideBySide(scratch);
+    inOrder.getFirst().accept(out);
+    for (int part = 0; part < offsets.length; part++) {
+      offsets[part] = out.size() - head.length;
+      inOrder.get(part + 1).accept(out);
     }
-    int layout = RowLayout.of(spec).digest();
-    int last = offsets.length - 1;
-    var header = new RowsHeader(format, layout, newestSeal, starts, Arrays.copyOf(offsets, last));
-    var out = ByteBuffer.allocate(Math.addExact(header.length(), offsets[last]));
-    header.write(out.order(ByteOrder.LITTLE_ENDIAN));
-    body.forEach(part -> part.toBufferList().forEach(out::put));
-    return out.array();
+    header.write(ByteBuffer.wrap(head).order(ByteOrder.LITTLE_ENDIAN));
+    out.overwriteStart(head);
+    return out.finish();
   }
 
-  private static ByteBuffersDataOutput written(Consumer<ByteBuffersDataOutput> part) {
-    var out = new ByteBuffersDataOutput();
-    part.accept(out);
-    return out;
+  /** The parts, which are written already if that is best done side by side. */
+  private List<Consumer<SpillOutput>> sideBySide(Scratch scratch) {
+    if (origins.sources.isEmpty()) {
+      return Parts.areParallel(rows.size())
+          ? Parts.map(rows.size(), parts, part -> writtenAhead(part, scratch))
+          : parts;
+    }
+    long storedBytes = origins.sources.stream().mapToLong(RowsObject::valuesLength).sum();
+    long storedRows = origins.sources.stream().mapToLong(RowsObject::size).sum();
+    // A job is given as much heap as its rows have bytes, which for small rows is one part's.
+    boolean fit = storedBytes / storedRows >= (long) PART_HEAP_PER_ROW * spec.fields().size();
+    return fit && rows.size() >= JobCores.LEAST_ROWS
+        ? JobCores.map(parts, part -> writtenAhead(part, scratch))
+        : parts;
+  }
+
+  /** Writes a part now, and returns what copies it. */
+  private static Consumer<SpillOutput> writtenAhead(Consumer<SpillOutput> part, Scratch scratch) {
+    SpillOutput written = scratch.newOutput();
+    part.accept(written);
+    return out -> out.take(written);
   }
 }

@@ -1,14 +1,12 @@
 package dev.tidemark.engine.flat;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import dev.tidemark.engine.Scratch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -118,10 +116,10 @@ final class SharedOrdinals {
     }
 
     Strings packed() {
-      var out = new ByteBuffersDataOutput();
+      var out = Scratch.HEAP.newOutput();
       Strings.write(out, values);
       out.writeLong(0); // The last value is read as whole words too.
-      return new Strings(ByteBuffer.wrap(out.toArrayCopy()).order(ByteOrder.LITTLE_ENDIAN), 0);
+      return new Strings(out.finish(), 0);
     }
   }
 }

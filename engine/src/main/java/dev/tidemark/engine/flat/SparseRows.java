@@ -1,8 +1,8 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -57,7 +57,7 @@ final class SparseRows {
   }
 
   /** {@code members} are in order, and there is at least one. */
-  static void write(ByteBuffersDataOutput out, int[] members, int rows) {
+  static void write(SpillOutput out, int[] members, int rows) {
     int shift = shiftOf(members.length, rows);
     var words = new long[wordsOf(rows, shift)];
     var firsts = new int[words.length + 1];

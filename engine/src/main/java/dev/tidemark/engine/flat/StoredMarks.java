@@ -3,13 +3,13 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.engine.RepeatedSteps;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.SealedRow;
+import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +45,7 @@ final class StoredMarks {
   }
 
   static void write(
-      ByteBuffersDataOutput out,
-      List<SealedRow> rows,
-      @Nullable RepeatedSteps repeated,
-      boolean roomy) {
+      SpillOutput out, List<SealedRow> rows, @Nullable RepeatedSteps repeated, boolean roomy) {
     if (rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.PLAIN)) {
       return;
     }
@@ -73,8 +70,7 @@ final class StoredMarks {
     Strings.write(out, steps);
   }
 
-  private static void write(
-      ByteBuffersDataOutput out, List<SealedRow> rows, ToLongFunction<RowMark> number) {
+  private static void write(SpillOutput out, List<SealedRow> rows, ToLongFunction<RowMark> number) {
     Numbers.writeWithWidth(out, rows.stream().map(SealedRow::mark).mapToLong(number).toArray());
   }
 

@@ -2,8 +2,8 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.RowFields;
-import dev.tidemark.engine.MeasuredFields;
 import dev.tidemark.engine.SortableBytes;
+import dev.tidemark.engine.StoredFields;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.nio.ByteBuffer;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredRows {
   private final RowsObject rows;
   private final List<Field> fields;
-  private final ByteBuffer bytes;
+  private final ByteBuffer shapeBytes;
   private final RowsHeader header;
   private final Strings shapes;
   private final Numbers shapeOfRow;
@@ -29,11 +29,12 @@ final class StoredRows {
   StoredRows(RowsObject rows, List<Field> fields, ByteBuffer bytes, RowsHeader header) {
     this.rows = rows;
     this.fields = fields;
-    this.bytes = bytes;
     this.header = header;
     texts = new Texts[RowsObject.keptReaders(bytes, header)];
-    shapes = new Strings(bytes, header.lastPartAt(RowsHeader.SHAPES));
-    shapeOfRow = new Numbers(bytes, shapes.end(), Numbers.widthOf(shapes.size()));
+    RowsObject.Part part = rows.partAt(header.lastPartAt(RowsHeader.SHAPES));
+    shapeBytes = part.bytes();
+    shapes = part.strings();
+    shapeOfRow = new Numbers(shapeBytes, shapes.end(), Numbers.widthOf(shapes.size()));
   }
 
   boolean isDelete(int row) {
@@ -61,7 +62,8 @@ final class StoredRows {
   Texts texts(int place) {
     Texts found = place < texts.length ? texts[place] : null;
     if (found == null) {
-      found = new Texts(bytes, header.storedAt(place));
+      RowsObject.Part part = rows.partAt(header.storedAt(place));
+      found = new Texts(part.bytes(), part.at());
       if (place < texts.length) {
         texts[place] = found;
       }
@@ -70,18 +72,25 @@ final class StoredRows {
   }
 
   Vectors vectors(int place) {
-    return new Vectors(bytes, header.storedAt(place), rows.size(), fields.get(place));
+    RowsObject.Part part = rows.partAt(header.storedAt(place));
+    return new Vectors(part.bytes(), part.at(), rows.size(), fields.get(place));
   }
 
   /** One row that is not a delete. */
-  final class Fields implements MeasuredFields {
+  final class Fields implements StoredFields {
     final int row;
 
     Fields(int row) {
       this.row = row;
     }
 
-    RowsObject object() {
+    @Override
+    public int row() {
+      return row;
+    }
+
+    @Override
+    public RowsObject table() {
       return rows;
     }
 
@@ -99,7 +108,7 @@ final class StoredRows {
     public @Nullable Object at(int place) {
       int shape = shapeOfRow.get(row) - 1;
       for (int at = shapes.offset(shape), end = shapes.offset(shape + 1); at < end; at++) {
-        byte field = bytes.get(at);
+        byte field = shapeBytes.get(at);
         if (RowFields.placeOf(field) == place) {
           return value(place, (field & ARRAY) != 0);
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.SortableBytes;
+import dev.tidemark.engine.SpillOutput;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -8,7 +9,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -41,39 +42,44 @@ final class Strings {
     start = offsets == null ? at + 8 : offsets.end(count + 1);
   }
 
-  /** Collects strings whose bytes are written one after another. */
+  /** Writes strings whose lengths are not known ahead. */
   static final class Writer {
-    final BytesRefBuilder bytes = new BytesRefBuilder();
-    private final int[] offsets;
-    private int count;
+    private final SpillOutput out;
+    private final SpillOutput bytes;
+    private final IntArrayList offsets = IntArrayList.from(0);
 
-    Writer(int strings, int expectedBytes) {
-      offsets = new int[strings + 1];
-      bytes.grow(expectedBytes);
+    Writer(SpillOutput out) {
+      this.out = out;
+      bytes = out.newSibling();
     }
 
-    void endString() {
-      offsets[++count] = bytes.length();
+    void add(BytesRef string) {
+      bytes.writeBytes(string.bytes, string.offset, string.length);
+      offsets.add(bytes.size());
     }
 
-    void write(ByteBuffersDataOutput out) {
-      writeOffsets(out, offsets);
-      out.writeBytes(bytes.bytes(), 0, bytes.length());
+    /** Nothing reaches the output before this. */
+    void finish() {
+      writeOffsets(out, offsets.toArray());
+      out.take(bytes);
     }
   }
 
   /** Writes the strings of a table that have these numbers. */
-  static void write(ByteBuffersDataOutput out, Distinct strings, int[] numbers) {
-    var writer = new Writer(numbers.length, strings.totalLength());
+  static void write(SpillOutput out, Distinct strings, int[] numbers) {
+    var offsets = new int[numbers.length + 1];
+    for (int i = 0; i < numbers.length; i++) {
+      offsets[i + 1] = offsets[i] + strings.length(numbers[i]);
+    }
+    writeOffsets(out, offsets);
     var text = new BytesRef();
     for (int number : numbers) {
-      writer.bytes.append(strings.get(number, text));
-      writer.endString();
+      strings.get(number, text);
+      out.writeBytes(text.bytes, text.offset, text.length);
     }
-    writer.write(out);
   }
 
-  static void write(ByteBuffersDataOutput out, List<byte[]> strings) {
+  static void write(SpillOutput out, List<byte[]> strings) {
     var offsets = new int[strings.size() + 1];
     for (int i = 0; i < strings.size(); i++) {
       offsets[i + 1] = Math.addExact(offsets[i], strings.get(i).length);
@@ -82,7 +88,8 @@ final class Strings {
     strings.forEach(out::writeBytes);
   }
 
-  private static void writeOffsets(ByteBuffersDataOutput out, int[] offsets) {
+  /** Writes all but the strings' bytes, given where each starts and where the last ends. */
+  static void writeOffsets(SpillOutput out, int[] offsets) {
     int count = offsets.length - 1;
     int common = count == 0 ? 0 : offsets[1];
     for (int i = 1; i < count; i++) {
@@ -91,9 +98,7 @@ final class Strings {
     out.writeInt(count);
     out.writeInt(common);
     if (common == UNEVEN) {
-      int width = Numbers.widthOf(offsets[count]);
-      out.writeByte((byte) width);
-      Numbers.write(out, offsets, width);
+      Numbers.writeWithWidth(out, offsets);
     }
   }
 

@@ -5,13 +5,14 @@ import static dev.tidemark.engine.InvalidObjectException.require;
 import dev.tidemark.api.Json;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.engine.Scratch;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.analysis.Dictionary;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 
 /**
  * A collection's summary: about how many rows have each of its commonest terms, and each text
@@ -57,13 +58,13 @@ final class TermCounts implements Dictionary {
 
   /** {@code terms} are in order, and {@code counts} go with them. */
   static byte[] write(Head head, List<byte[]> terms, long[] counts) {
-    var out = new ByteBuffersDataOutput();
+    var out = Scratch.HEAP.newOutput();
     out.writeInt(MAGIC);
     out.writeInt(FORMAT);
     Strings.write(out, List.of(Json.write(head), Json.write(List.of()))); // The second is unused.
     Strings.write(out, terms);
     Numbers.writeWithWidth(out, counts);
-    return out.toArrayCopy();
+    return SpillOutput.arrayOf(out.read());
   }
 
   @Override

@@ -1,9 +1,9 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
 import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -38,7 +38,7 @@ final class TermSlots {
       offsets.add(offset);
     }
 
-    void write(ByteBuffersDataOutput out, int termsLength) {
+    void write(SpillOutput out, int termsLength) {
       var slots = new int[hashes.size() + hashes.size() / 3 + 1];
       for (int key = 0; key < hashes.size(); key++) {
         int slot = firstSlot(hashes.get(key), slots.length);

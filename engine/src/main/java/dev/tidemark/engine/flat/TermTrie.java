@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.analysis.Dictionary;
 import dev.tidemark.engine.analysis.TypoAutomaton;
 import java.nio.ByteBuffer;
@@ -7,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.LongArrayList;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 
 /**
  * A stored tree of the starts of an index's terms, down to runs of a few terms. A search for typos
@@ -41,7 +41,7 @@ final class TermTrie {
   }
 
   /** Writes as many of the top nodes as fit into about {@code room} bytes. */
-  static void write(ByteBuffersDataOutput out, Dictionary terms, long room) {
+  static void write(SpillOutput out, Dictionary terms, long room) {
     var nodes = new LongArrayList();
     var tails = new byte[TAIL_BYTES * terms.size()];
     Arrays.fill(tails, (byte) Dictionary.ENDED);

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +33,10 @@ final class TextIndex implements IndexObject, Dictionary {
   static final int ABSENT = -1;
 
   private static final int UNIT = 1000;
-  private static final int TEXT_AT = Integer.BYTES + Character.BYTES;
+  static final int TEXT_AT = Integer.BYTES + Character.BYTES;
 
   /** The top bits of a term's stored length are the width of its repeats. */
-  static final int WIDTH_SHIFT = 14;
+  private static final int WIDTH_SHIFT = 14;
 
   private static final int LONG_FIELD = 1 << 9;
 
@@ -256,29 +255,18 @@ final class TextIndex implements IndexObject, Dictionary {
     return lengths != null;
   }
 
-  /**
-   * Takes a term's place for {@link #textAt}, a row that has it, and how often it repeats there.
-   */
+  /** Takes a row that has a term, and how often the term repeats there. */
   interface Postings {
-    void accept(int place, int row, int repeats);
+    void accept(int row, int repeats);
   }
 
-  /** Goes through the postings of some rows, in an index that {@link #hasLengths}. */
-  void forEachPosting(BitSet wanted, Postings each) {
-    for (int at = entries; at < entries + entriesLength; at = after(at)) {
-      forEachPosting(at, wanted::get, each);
-    }
-  }
-
-  void forEachPosting(int at, IntPredicate wanted, Postings each) {
+  /** Goes through the rows of the term at a place, in an index that {@link #hasLengths}. */
+  void forEachPosting(int at, Postings each) {
     int count = bytes.getInt(at);
     var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
     var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));
     for (int i = 0; i < count; i++) {
-      int row = listed.get(i);
-      if (wanted.test(row)) {
-        each.accept(at, row, repeats.get(i));
-      }
+      each.accept(listed.get(i), repeats.get(i));
     }
   }
 
@@ -383,6 +371,15 @@ final class TextIndex implements IndexObject, Dictionary {
   }
 
   private int textLength(int at) {
+    return textLength(bytes, at);
+  }
+
+  /** What follows an entry's count. No analyzer makes a term of much over a thousand characters. */
+  static short lengthAndWidth(int textLength, int repeatsWidth) {
+    return (short) (repeatsWidth << WIDTH_SHIFT | textLength);
+  }
+
+  static int textLength(ByteBuffer bytes, int at) {
     return bytes.getChar(at + Integer.BYTES) & ((1 << WIDTH_SHIFT) - 1);
   }
 

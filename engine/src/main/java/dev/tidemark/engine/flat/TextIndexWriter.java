@@ -3,22 +3,26 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.FieldValues;
 import dev.tidemark.engine.IndexLabel;
-import dev.tidemark.engine.ShardHash;
+import dev.tidemark.engine.RowTable;
+import dev.tidemark.engine.Scratch;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.EnglishForms;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
-import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the body of a {@link TextIndex}. Terms are numbered as they arrive. A <em>posting</em> is
- * one term in one row: all are noted in order of row, and then each goes straight to its place.
+ * Writes the body of a {@link TextIndex}. A stored row's terms are taken from its old index, since
+ * analysing a text again costs more than all else that a compaction does with the row. Other texts
+ * are analysed into a {@link PostingsBuffer}, which is written out as a <em>run</em> whenever it is
+ * full. The old indexes and the runs are then merged. Every way gives the same bytes.
  */
 final class TextIndexWriter {
   private static final int FEWEST_GUIDED_ROWS = 1_024;
@@ -29,42 +33,41 @@ final class TextIndexWriter {
 
   private static final double MOST_GUIDES_SHARE = 0.25;
 
+  /** Fewer rows are analysed sooner than their old index is fetched. */
+  private static final int LEAST_COPIED_ROWS = 256;
+
+  /** All of an old index is read, which pays only if at least one in this many rows is taken. */
+  private static final int LEAST_COPIED_SHARE = 8;
+
+  private static final long RUN_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  private final SpillOutput out;
   private final Analysis analysis;
-  private final TextTerms analysed;
-  private int format;
-  private final boolean format2;
-  private final int rowWidth;
-  private final Distinct terms;
-  private final BytesRef spelling = new BytesRef();
+  private final int rowCount;
+  private final int format;
   private final BytesRefBuilder text = new BytesRefBuilder();
+  private long runHeapBytes = RUN_HEAP_BYTES;
 
-  /** By term: how many rows have it, its last posting plus one, and its most repeats in a row. */
-  private int[] counts = {};
+  private PostingsBuffer buffer;
+  private final IntArrayList bufferedRows = new IntArrayList();
 
-  private int[] lastPosting = {};
-  private int[] mostRepeats = {};
+  /** Null while all rows are in the buffer. */
+  private @Nullable PostingsMerge merge;
 
-  /** By posting: its term, and how many more times than once the row has it. */
-  private int[] termOf = {};
+  private final List<SpillOutput> temporaries = new ArrayList<>();
 
-  private char[] repeats = {};
-  private int postings;
-
-  /** By row: where its postings start, and how many words it has. */
-  private final int[] starts;
-
-  private final long[] lengths;
-  private int row;
-
-  private TextIndexWriter(Analysis analysis, int rows, int format) {
-    this.analysis = analysis;
-    analysed = new TextTerms(analysis, this::count);
-    terms = analysed.terms;
+  /** {@code out} must be empty. */
+  TextIndexWriter(SpillOutput out, String analyzer, int rowCount, int format) {
+    this.out = out;
+    this.analysis = Analysis.named(analyzer);
+    this.rowCount = rowCount;
     this.format = format;
-    format2 = format == IndexObject.FORMAT_2;
-    rowWidth = TextIndex.rowWidth(rows, format2);
-    starts = new int[rows + 1];
-    lengths = new long[rows];
+    buffer = new PostingsBuffer(analysis, rowCount, format == IndexObject.FORMAT_2);
+  }
+
+  TextIndexWriter withRunsOf(long heapBytes) {
+    runHeapBytes = heapBytes;
+    return this;
   }
 
   /**
@@ -76,167 +79,138 @@ final class TextIndexWriter {
   }
 
   /**
-   * Writes into an empty {@code out}, and returns the format. That is 3 in place of 6 if even the
-   * least guides would be too large, as when nearly every term is short, rare and has a stem.
+   * Returns the format. That is 3 in place of 6 if even the least guides would be too large, as
+   * when nearly every term is short, rare and has a stem.
    *
    * @param texts each is a string, a list of them, or null
    */
-  static int write(
-      ByteBuffersDataOutput out,
-      String analyzer,
-      List<@Nullable Object> texts,
-      Engine.EarlierIndexes earlier,
-      int format) {
-    var writer = new TextIndexWriter(Analysis.named(analyzer), texts.size(), format);
+  int write(List<@Nullable Object> texts, Engine.EarlierIndexes earlier) {
     if (texts instanceof FieldValues field) {
-      writer.addRows(new Origins(field.rows), field.place, earlier);
+      addRows(new Origins(field.rows), field.place, earlier);
     } else {
-      for (Object text : texts) {
-        RowTexts.append(text, writer.text);
-        writer.addText();
+      for (int row = 0; row < rowCount; row++) {
+        RowTexts.append(texts.get(row), text);
+        analyse(row);
       }
     }
-    writer.write(out);
-    if (format == IndexObject.FORMAT_6 && !writer.addGuides(out)) {
-      out.reset();
-      writer.format = IndexObject.FORMAT;
-      writer.write(out);
+    SortedTerms terms = sorted();
+    TextIndex index = terms.write(out, format);
+    boolean fallsBack = format == IndexObject.FORMAT_6 && !addGuides(index);
+    if (fallsBack) {
+      out.discard();
+      terms.write(out, IndexObject.FORMAT);
     }
-    return writer.format;
+    temporaries.forEach(SpillOutput::discard);
+    return fallsBack ? IndexObject.FORMAT : format;
   }
 
   /** An index on the heap of the words of a keyword's values, whose row 0 is ordinal 1. */
   static TextIndex ofValues(Column column, IntPredicate wanted) {
-    var writer =
-        new TextIndexWriter(
-            Analysis.named(OpenSegment.KEYWORD_ANALYZER), column.distinct(), IndexObject.FORMAT);
-    for (int value = 0; value < column.distinct(); value++) {
+    SpillOutput out = Scratch.HEAP.newOutput();
+    int count = column.distinct();
+    var writer = new TextIndexWriter(out, OpenSegment.KEYWORD_ANALYZER, count, IndexObject.FORMAT);
+    for (int value = 0; value < count; value++) {
       if (wanted.test(value)) {
         column.values().append(value, writer.text);
       }
-      writer.addText();
+      writer.analyse(value);
     }
-    var out = new ByteBuffersDataOutput();
-    writer.write(out);
-    return writer.read(out);
-  }
-
-  private TextIndex read(ByteBuffersDataOutput written) {
-    ByteBuffer bytes = ByteBuffer.wrap(written.toArrayCopy()).order(ByteOrder.LITTLE_ENDIAN);
-    return new TextIndex(null, lengths.length, bytes, 0, format);
+    writer.sorted().write(out, IndexObject.FORMAT);
+    return new TextIndex(null, count, out.finish(), 0, IndexObject.FORMAT);
   }
 
   private void addRows(Origins rows, int place, Engine.EarlierIndexes earlier) {
+    @Nullable TextIndex[] old = oldIndexes(rows, earlier);
+    var newRows = new int[old.length][];
+    for (int source = 0; source < old.length; source++) {
+      newRows[source] = new int[old[source] == null ? 0 : rows.sources.get(source).size()];
+      Arrays.fill(newRows[source], PostingsMerge.DROPPED);
+    }
     var texts = new RowTexts(rows, place);
-    @Nullable RowTerms[] copied = RowTerms.of(rows, earlier, terms);
-    growTerms();
-    while (row < rows.size()) {
-      RowTerms source = rows.sourceOf[row] == Origins.NONE ? null : copied[rows.sourceOf[row]];
-      if (source == null) {
+    for (int row = 0; row < rowCount; row++) {
+      int source = rows.sourceOf[row];
+      if (source == Origins.NONE || old[source] == null) {
         texts.append(row, text);
-        addText();
+        analyse(row);
       } else {
-        copy(source, rows.rowOf[row]);
+        newRows[source][rows.rowOf[row]] = row;
+      }
+    }
+    for (int source = 0; source < old.length; source++) {
+      if (old[source] instanceof TextIndex index) {
+        merge().add(index, newRows[source]);
       }
     }
   }
 
-  private void copy(RowTerms source, int from) {
-    lengths[row] = source.index.length(from);
-    for (int posting = source.start(from); posting < source.start(from + 1); posting++) {
-      int term = source.term(posting);
-      addPosting(term);
-      repeats[postings - 1] = source.repeats(posting);
-      if (source.repeats(posting) > 0) {
-        mostRepeats[term] = Math.max(mostRepeats[term], source.repeats(posting));
+  /** By source of the rows: its index, if that is worth reading and can be had. */
+  private static @Nullable TextIndex[] oldIndexes(Origins rows, Engine.EarlierIndexes earlier) {
+    var taken = new int[rows.sources.size()];
+    for (int source : rows.sourceOf) {
+      if (source != Origins.NONE) {
+        taken[source]++;
       }
     }
-    starts[++row] = postings;
+    var worthwhile = new ArrayList<RowTable>();
+    for (int source = 0; source < taken.length; source++) {
+      RowTable table = rows.sources.get(source);
+      if (taken[source] >= Math.max(LEAST_COPIED_ROWS, table.size() / LEAST_COPIED_SHARE)) {
+        worthwhile.add(table);
+      }
+    }
+    Map<RowTable, ByteBuffer> indexes = earlier.of(worthwhile);
+    @Nullable TextIndex[] found = new TextIndex[taken.length];
+    for (int source = 0; source < taken.length; source++) {
+      ByteBuffer bytes = indexes.get(rows.sources.get(source));
+      if (bytes != null && IndexObject.read(bytes) instanceof TextIndex text && text.hasLengths()) {
+        found[source] = text;
+      }
+    }
+    return found;
   }
 
   /** Adds the row whose text, or array of texts, is in {@link #text}. */
-  private void addText() {
-    lengths[row] = analysed.count(text);
+  private void analyse(int row) {
+    // Format 2 stores weights in place of repeats, so it cannot be merged.
+    if (buffer.heapBytes() > runHeapBytes && format != IndexObject.FORMAT_2) {
+      writeRun();
+    }
+    buffer.add(text);
+    bufferedRows.add(row);
     text.clear();
-    starts[++row] = postings;
   }
 
-  private void count(int term) {
-    growTerms();
-    int last = lastPosting[term] - 1;
-    if (last >= starts[row]) {
-      repeats[last] = (char) Math.min(repeats[last] + 1, Character.MAX_VALUE);
-      mostRepeats[term] = Math.max(mostRepeats[term], repeats[last]);
-    } else {
-      addPosting(term);
-    }
+  private void writeRun() {
+    TextIndex run = buffer.sorted().write(newTemporary(), IndexObject.FORMAT_6);
+    merge().add(run, bufferedRows.toArray());
+    buffer = new PostingsBuffer(analysis, 0, false);
+    bufferedRows.clear();
   }
 
-  private void addPosting(int term) {
-    if (postings == termOf.length) {
-      termOf = Arrays.copyOf(termOf, Math.max(2 * postings, 8 * Math.min(lengths.length, 1 << 20)));
-      repeats = Arrays.copyOf(repeats, termOf.length);
+  private PostingsMerge merge() {
+    if (merge == null) {
+      merge = new PostingsMerge(rowCount);
     }
-    termOf[postings++] = term;
-    lastPosting[term] = postings;
-    counts[term]++;
+    return merge;
   }
 
-  private void growTerms() {
-    if (terms.size() > counts.length) {
-      counts = Arrays.copyOf(counts, 2 * terms.size());
-      lastPosting = Arrays.copyOf(lastPosting, counts.length);
-      mostRepeats = Arrays.copyOf(mostRepeats, counts.length);
+  private SortedTerms sorted() {
+    if (merge == null) {
+      return buffer.sorted();
     }
+    writeRun();
+    SortedTerms terms = merge().merge(newTemporary());
+    merge = null; // The guides need its heap.
+    return terms;
   }
 
-  private int repeatsWidth(int term) {
-    return format2 ? Character.BYTES : Numbers.widthOf(mostRepeats[term]);
-  }
-
-  private void write(ByteBuffersDataOutput out) {
-    boolean inOrder = format == IndexObject.FORMAT_6;
-    int buckets = inOrder ? 1 : Math.max(1, terms.size());
-    var bucketOf = new int[terms.size()];
-    var offsets = new int[buckets + 1];
-    for (int term = 0; term < terms.size(); term++) {
-      terms.get(term, spelling);
-      bucketOf[term] = ShardHash.shard(spelling.bytes, spelling.offset, spelling.length, buckets);
-      offsets[bucketOf[term] + 1] +=
-          TextIndex.entryLength(spelling.length, counts[term], rowWidth + repeatsWidth(term));
-    }
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      offsets[bucket + 1] = Math.addExact(offsets[bucket + 1], offsets[bucket]);
-    }
-    out.writeInt(inOrder ? terms.size() : buckets);
-    Numbers.write(out, inOrder ? new int[] {offsets[buckets]} : offsets, Integer.BYTES);
-
-    var entries = ByteBuffer.allocate(offsets[buckets]).order(ByteOrder.LITTLE_ENDIAN);
-    var nextRow = new int[terms.size()];
-    var nextRepeats = new int[terms.size()];
-    var places = new int[terms.size()];
-    int[] sorted = terms.sorted();
-    // Within a bucket, terms stand in the order of their bytes.
-    for (int t = 0; t < sorted.length; t++) {
-      int term = sorted[t];
-      places[t] = offsets[bucketOf[term]];
-      nextRow[term] = putHead(entries, places[t], term);
-      nextRepeats[term] = nextRow[term] + counts[term] * rowWidth;
-      offsets[bucketOf[term]] = nextRepeats[term] + counts[term] * repeatsWidth(term);
-    }
-    for (int r = 0; r < lengths.length; r++) {
-      putPostings(entries, r, nextRow, nextRepeats);
-    }
-    out.writeBytes(entries.array());
-    if (!format2) {
-      Numbers.write(out, places, TextIndex.placeWidth(entries.capacity(), format));
-      Numbers.writeWithWidth(out, lengths);
-    }
+  private SpillOutput newTemporary() {
+    temporaries.add(out.newSibling());
+    return temporaries.getLast();
   }
 
   /** Says whether they keep to their share. */
-  private boolean addGuides(ByteBuffersDataOutput out) {
-    TextIndex index = read(out);
+  private boolean addGuides(TextIndex index) {
     int length = index.termsLength();
     long savedByTerm =
         Integer.BYTES + (long) Numbers.widthOf(length) - TextIndex.placeWidth(length, format);
@@ -256,36 +230,5 @@ final class TextIndexWriter {
     TermTrie.write(out, index, (most - out.size()) * 3 / 4);
     PrefixLists.write(out, index, analysis, most - out.size());
     return out.size() <= inFormat3 * (1 + MOST_GUIDES_SHARE);
-  }
-
-  /** Puts a term's count and text, and returns where they end. */
-  private int putHead(ByteBuffer entries, int at, int term) {
-    // No analyzer makes a term of more than about a thousand characters.
-    int width = format2 ? 0 : repeatsWidth(term) << TextIndex.WIDTH_SHIFT;
-    terms.get(term, spelling);
-    entries.position(at).putInt(counts[term]).putChar((char) (width | spelling.length));
-    return entries.put(spelling.bytes, spelling.offset, spelling.length).position();
-  }
-
-  private void putPostings(ByteBuffer entries, int r, int[] nextRow, int[] nextRepeats) {
-    for (int posting = starts[r]; posting < starts[r + 1]; posting++) {
-      int term = termOf[posting];
-      nextRow[term] = put(entries, nextRow[term], r, rowWidth);
-      if (format2 || mostRepeats[term] > 0) {
-        int value =
-            format2 ? TextIndex.weight(1 + repeats[posting], (int) lengths[r]) : repeats[posting];
-        nextRepeats[term] = put(entries, nextRepeats[term], value, repeatsWidth(term));
-      }
-    }
-  }
-
-  private static int put(ByteBuffer entries, int at, int value, int width) {
-    switch (width) {
-      case 1 -> entries.put(at, (byte) value);
-      case 2 -> entries.putChar(at, (char) value);
-      case 3 -> entries.putChar(at, (char) value).put(at + 2, (byte) (value >>> Character.SIZE));
-      default -> entries.putInt(at, value);
-    }
-    return at + width;
   }
 }

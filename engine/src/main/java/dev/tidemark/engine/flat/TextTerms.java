@@ -43,6 +43,16 @@ final class TextTerms implements Analysis.Sink {
     this.counter = counter;
   }
 
+  /** How many terms or phrases it keeps, whichever are more. */
+  int size() {
+    return Math.max(terms.size(), phrases.size());
+  }
+
+  /** The bytes of both. */
+  long totalLength() {
+    return (long) terms.totalLength() + phrases.totalLength();
+  }
+
   /** Counts the terms of a row's text or array of texts, and returns how many words it has. */
   int count(BytesRefBuilder text) {
     byte[] bytes = text.bytes();

@@ -1,11 +1,11 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +63,14 @@ final class Texts {
         code & (-1 >>> (Integer.SIZE - Byte.SIZE * lengthOf(code))), 0x7F7F7F7F);
   }
 
-  /** Puts a word's number, and three bytes at most that it does not need. Returns its length. */
-  static int putWord(int number, byte[] into, int at) {
-    int more = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(number | 1)) / 7;
-    int marks = 0x80808080 & ((1 << (Byte.SIZE * more)) - 1);
-    BitUtil.VH_LE_INT.set(into, at, Integer.expand(number, 0x7F7F7F7F) | marks);
-    return more + 1;
+  static int codeLength(int number) {
+    return 1 + (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(number | 1)) / 7;
+  }
+
+  static void writeWord(SpillOutput out, int number) {
+    int length = codeLength(number);
+    int marks = 0x80808080 & ((1 << (Byte.SIZE * (length - 1))) - 1);
+    out.writeLowBytes(Integer.expand(number, 0x7F7F7F7F) | marks, length);
   }
 
   private static int lengthOf(int code) {

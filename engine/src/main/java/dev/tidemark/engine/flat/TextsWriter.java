@@ -1,8 +1,9 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.SpillOutput;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -24,44 +25,45 @@ final class TextsWriter {
   private final Distinct words = new Distinct();
 
   /** Every word of every row, by its number in {@link #words}. */
-  private int[] arrivals = {};
+  private final SpillOutput arrivals;
 
-  private int size;
+  /** By word, how often it has come. */
+  private int[] counts = {};
 
   /** By source, what takes the numbers of its words. */
   private final @Nullable IntConsumer[] copiers;
 
-  private TextsWriter(Origins rows, int place) {
+  private TextsWriter(Origins rows, int place, SpillOutput arrivals) {
+    this.arrivals = arrivals;
     this.rows = rows;
     texts = new RowTexts(rows, place);
     copiers = new IntConsumer[rows.sources.size()];
   }
 
-  static void write(ByteBuffersDataOutput out, Origins rows, int place) {
-    var writer = new TextsWriter(rows, place);
-    if (rows.size() < LEAST_ROWS_FOR_WORDS || !writer.writeWords(out)) {
+  static void write(SpillOutput out, Origins rows, int place) {
+    var writer = new TextsWriter(rows, place, out.newSibling());
+    boolean asWords = rows.size() >= LEAST_ROWS_FOR_WORDS && writer.writeWords(out);
+    writer.arrivals.discard();
+    if (!asWords) {
       writer.writePlain(out);
     }
   }
 
-  private void writePlain(ByteBuffersDataOutput out) {
-    var plain = new Strings.Writer(rows.size(), Integer.BYTES * size);
-    for (int row = 0; row < rows.size(); row++) {
-      texts.append(row, plain.bytes);
-      plain.endString();
-    }
+  private void writePlain(SpillOutput out) {
     out.writeByte(Texts.PLAIN);
-    plain.write(out);
+    var plain = new Strings.Writer(out);
+    for (int row = 0; row < rows.size(); row++) {
+      text.clear();
+      texts.append(row, text);
+      plain.add(text.get());
+    }
+    plain.finish();
   }
 
   /** Numbers the words by falling count, so that common ones take a byte. Says if that paid. */
-  private boolean writeWords(ByteBuffersDataOutput out) {
+  private boolean writeWords(SpillOutput out) {
     int[] starts = findWords();
-    var counts = new int[words.size()];
-    for (int i = 0; i < size; i++) {
-      counts[arrivals[i]]++;
-    }
-    var keys = new long[counts.length];
+    var keys = new long[words.size()];
     Arrays.setAll(keys, arrival -> (long) -counts[arrival] << Integer.SIZE | arrival);
     Arrays.sort(keys);
     var byCount = new int[keys.length];
@@ -76,7 +78,7 @@ final class TextsWriter {
       byCount[number] = arrival;
       numberOf[arrival] = number;
       plainBytes += counts[arrival] * (words.length(arrival) + 1L);
-      codedBytes += (long) counts[arrival] * (1 + (31 - Integer.numberOfLeadingZeros(number)) / 7);
+      codedBytes += (long) counts[arrival] * Texts.codeLength(number);
     }
     for (int row = 0; row < rows.size(); row++) {
       plainBytes -= starts[row] < starts[row + 1] ? 1 : 0; // No space follows its last word.
@@ -86,30 +88,33 @@ final class TextsWriter {
     }
     out.writeByte(Texts.WORDS);
     Strings.write(out, words, byCount);
-    code(starts, numberOf, Math.toIntExact(codedBytes)).write(out);
+    writeCoded(out, starts, numberOf);
     return true;
   }
 
-  private Strings.Writer code(int[] starts, int[] numberOf, int length) {
-    var coded = new Strings.Writer(rows.size(), length + Integer.BYTES);
-    byte[] bytes = coded.bytes.bytes();
+  /** Writes each row's words as one of some {@link Strings}. */
+  private void writeCoded(SpillOutput out, int[] starts, int[] numberOf) {
+    IntBuffer all = arrivals.read().asIntBuffer();
+    var offsets = new int[starts.length];
     for (int row = 0, at = 0; row < rows.size(); row++) {
       for (int i = starts[row]; i < starts[row + 1]; i++) {
-        at += Texts.putWord(numberOf[arrivals[i]], bytes, at);
+        at += Texts.codeLength(numberOf[all.get(i)]);
       }
-      coded.bytes.setLength(at);
-      coded.endString();
+      offsets[row + 1] = at;
     }
-    return coded;
+    Strings.writeOffsets(out, offsets);
+    for (int i = 0; i < all.limit(); i++) {
+      Texts.writeWord(out, numberOf[all.get(i)]);
+    }
   }
 
   /** Fills {@link #arrivals}, and returns where each row's start, and where the last's end. */
   private int[] findWords() {
     var starts = new int[rows.size() + 1];
-    arrivals = new int[8 * Math.min(rows.size(), 1 << 20)];
+
     for (int row = 0; row < rows.size(); row++) {
       findWords(row);
-      starts[row + 1] = size;
+      starts[row + 1] = arrivals.size() / Integer.BYTES;
     }
     return starts;
   }
@@ -155,7 +160,8 @@ final class TextsWriter {
   }
 
   private void note(int arrival) {
-    arrivals = size < arrivals.length ? arrivals : ArrayUtil.grow(arrivals, size + size / 2 + 1);
-    arrivals[size++] = arrival;
+    counts = arrival < counts.length ? counts : ArrayUtil.grow(counts, arrival + arrival / 2 + 1);
+    counts[arrival]++;
+    arrivals.writeInt(arrival);
   }
 }

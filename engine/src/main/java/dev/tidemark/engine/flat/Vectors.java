@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.Int8Vector;
 import dev.tidemark.engine.SealedRow;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.Field;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -10,7 +11,6 @@ import java.nio.ByteOrder;
 import java.util.List;
 import org.apache.lucene.codecs.lucene95.HasIndexSlice;
 import org.apache.lucene.index.FloatVectorValues;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.IndexInput;
 
 /**
@@ -44,7 +44,7 @@ final class Vectors extends FloatVectorValues implements HasIndexSlice {
     size = before.get(rows);
   }
 
-  static void write(ByteBuffersDataOutput out, List<SealedRow> rows, int place, Field field) {
+  static void write(SpillOutput out, List<SealedRow> rows, int place, Field field) {
     var before = new long[rows.size() + 1];
     for (int row = 0; row < rows.size(); row++) {
       before[row + 1] = before[row] + (ColumnWriter.has(rows.get(row), place) ? 1 : 0);

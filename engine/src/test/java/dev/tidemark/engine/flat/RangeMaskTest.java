@@ -2,11 +2,9 @@ package dev.tidemark.engine.flat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import dev.tidemark.engine.Scratch;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.FixedBitSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,10 +16,10 @@ class RangeMaskTest {
     int[] edges = {0, 1, 2, most / 3, most / 2 - 1, most / 2, most / 2 + 1, most - 1, most};
     int[] values =
         new SplittableRandom(most).ints(5_003, 0, edges.length).map(at -> edges[at]).toArray();
-    var out = new ByteBuffersDataOutput();
+    var out = Scratch.HEAP.newOutput();
     out.writeBytes(new byte[5]);
     Numbers.write(out, values, Numbers.widthOf(most));
-    var bytes = ByteBuffer.wrap(out.toArrayCopy()).order(ByteOrder.LITTLE_ENDIAN);
+    var bytes = out.finish();
     var numbers = new Numbers(bytes, 5, Numbers.widthOf(most));
 
     for (int lowest : edges) {

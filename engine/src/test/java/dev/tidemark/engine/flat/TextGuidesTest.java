@@ -4,7 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.IndexLabel;
+import dev.tidemark.engine.Scratch;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
@@ -46,6 +49,19 @@ class TextGuidesTest {
     int plain = IndexObject.write(LABEL, texts, false, IndexObject.FORMAT).length;
     byte[] guided = engine.writeIndex(LABEL, texts, false);
     assertThat(guided.length).isLessThanOrEqualTo(plain + plain / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 20000", "6, 1", "6, 20000"})
+  void runsOfAnySizeGiveTheSameBytes(int format, long runBytes) {
+    List<Object> texts = texts(8, 5, "abcde", "");
+    SpillOutput atOnce = Scratch.HEAP.newOutput();
+    SpillOutput inRuns = Scratch.HEAP.newOutput();
+    new TextIndexWriter(atOnce, "english", ROWS, format).write(texts, Engine.EarlierIndexes.NONE);
+    new TextIndexWriter(inRuns, "english", ROWS, format)
+        .withRunsOf(runBytes)
+        .write(texts, Engine.EarlierIndexes.NONE);
+    assertThat(inRuns.read()).isEqualTo(atOnce.read());
   }
 
   @Test

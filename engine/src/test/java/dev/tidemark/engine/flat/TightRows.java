@@ -1,6 +1,7 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SealedRow;
 import dev.tidemark.model.CollectionSpec;
 import java.lang.reflect.Proxy;
@@ -17,9 +18,13 @@ public final class TightRows {
             Engine.class.getClassLoader(),
             new Class<?>[] {Engine.class},
             (_, method, args) ->
-                method.getName().equals("writeRows")
+                method.getName().equals("writeRows") && args.length == 3
                     ? RowsWriter.write(
-                        (CollectionSpec) args[0], (List<SealedRow>) args[1], null, false)
+                        (CollectionSpec) args[0],
+                        (List<SealedRow>) args[1],
+                        null,
+                        false,
+                        Scratch.HEAP)
                     : method.invoke(engine, args));
   }
 }

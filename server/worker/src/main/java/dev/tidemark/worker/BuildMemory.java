@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.store.Interruptible;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 
 /** A share of the heap that builds take turns to use, in order of arrival. */
 final class BuildMemory {
@@ -14,6 +15,10 @@ final class BuildMemory {
 
   /** So does a field of a row, although it is empty. */
   private static final int BYTES_PER_CELL = 2;
+
+  /** By byte, 1 if it {@link #startsWord}. A branch at each word was 4% of an import. */
+  private static final int[] WORD_STARTS =
+      IntStream.range(0, 256).map(utf8 -> startsWord((byte) utf8) ? 1 : 0).toArray();
 
   /** A build. */
   interface Work<T> {
@@ -37,7 +42,7 @@ final class BuildMemory {
     int words = 0;
     for (byte each : lines) {
       rows += each == '\n' ? 1 : 0;
-      words += startsWord(each) ? 1 : 0;
+      words += WORD_STARTS[Byte.toUnsignedInt(each)];
     }
     return Math.max(
         lines.length,
@@ -53,16 +58,64 @@ final class BuildMemory {
    * Waits for room to build from {@code bytes} of rows. One that needs more than all runs alone.
    */
   <T> T with(long bytes, Work<T> work) throws IOException {
-    int kb = Math.clamp((bytes >> 10) * HEAP_PER_BYTE, 1, totalKb);
-    try {
-      freeKb.acquire(kb);
-    } catch (InterruptedException e) {
-      throw Interruptible.interrupted(e);
-    }
-    try {
+    try (Turn turn = turn(bytes * HEAP_PER_BYTE, false)) {
       return work.run();
-    } finally {
-      freeKb.release(kb);
+    }
+  }
+
+  /**
+   * A turn with so much of the heap.
+   *
+   * @param onlyToBuild whether it lasts just from {@link Turn#take} to {@link Turn#built}.
+   *     Otherwise it is waited for at once, and lasts until it is closed.
+   */
+  Turn turn(long heapBytes, boolean onlyToBuild) throws IOException {
+    var turn = new Turn(Math.clamp(heapBytes >> 10, 1, totalKb), onlyToBuild);
+    if (!onlyToBuild) {
+      turn.take();
+    }
+    return turn;
+  }
+
+  /** For a build that shares the heap with no other. */
+  static Turn alone() throws IOException {
+    return new BuildMemory(0).turn(0, true);
+  }
+
+  /** One build's use of the share, on one thread. */
+  final class Turn implements AutoCloseable {
+    private final int kb;
+    private final boolean onlyToBuild;
+    private boolean taken;
+
+    private Turn(int kb, boolean onlyToBuild) {
+      this.kb = kb;
+      this.onlyToBuild = onlyToBuild;
+    }
+
+    void take() throws IOException {
+      try {
+        if (!taken) {
+          freeKb.acquire(kb);
+          taken = true;
+        }
+      } catch (InterruptedException e) {
+        throw Interruptible.interrupted(e);
+      }
+    }
+
+    void built() {
+      if (onlyToBuild) {
+        close();
+      }
+    }
+
+    @Override
+    public void close() {
+      if (taken) {
+        freeKb.release(kb);
+        taken = false;
+      }
     }
   }
 }

@@ -7,14 +7,17 @@ import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.engine.CarriedRows;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.ObjectSource;
+import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SegmentBuilder;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.RecentObjects;
@@ -26,11 +29,16 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds each kind of change and uploads its objects, for workers and for users' pipelines. */
 final class ChangeBuilder implements AutoCloseable {
-  private final Engine engine = Engine.configured();
+  /** A shorter object is built on the heap, so that small jobs go on when the disk is full. */
+  private static final int UNSPILLED_BYTES = 4 << 20;
+
+  final Engine engine = Engine.configured();
+  private final ObjectCache cache;
   final ObjectStore store;
   private final Threads threads = new Threads();
   private final Uploader uploader;
@@ -52,6 +60,7 @@ final class ChangeBuilder implements AutoCloseable {
       UnaryOperator<BuildRules> refresh) {
 
     this.store = store;
+    this.cache = cache;
     this.uploader = new Uploader(store, names, threads, recent);
     this.fetcher = new Fetcher(store, cache, keptMs, threads, recent);
     this.refresh = refresh;
@@ -86,44 +95,89 @@ final class ChangeBuilder implements AutoCloseable {
       List<Piece> inputs,
       @Nullable List<Piece> context,
       List<ShardSet> parts,
-      boolean gather)
+      boolean gather,
+      BuildMemory.Turn turn)
       throws IOException {
-    var outputs = new Outputs(built -> uploader.uploadOutputs(refresh.apply(rules), built));
-    fetcher.with(
-        List.of(),
-        source -> {
+    Rewrite rewrite =
+        (source, scratch, outputs) -> {
+          source.prefetch(largeAmong(inputs));
           for (ShardSet part : parts) {
             List<Piece> its = Piece.cutTo(part, inputs);
             if (!its.isEmpty()) {
-              new SegmentBuilder(engine, rules)
+              new SegmentBuilder(engine, rules, scratch)
                   .compact(
                       its, context == null ? null : Piece.cutTo(part, context), source, outputs);
             }
           }
-          return outputs;
-        });
+        };
+    List<Content> built =
+        run(rewrite, List.of(), turn, some -> uploader.uploadOutputs(refresh.apply(rules), some));
     inputs.stream()
         .filter(piece -> piece.shards().equals(piece.content().shards()))
         .flatMap(piece -> piece.content().objects().stream())
         .forEach(fetcher::forget);
     return new Change.Compact(
         inputs.stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
-        outputs.finish(),
+        built,
         gather);
   }
 
-  Change.Fold fold(Job.Fold job) throws IOException {
+  /** What a compaction will read of large inputs, so that it need not wait for it in its turn. */
+  private static List<StoredObject> largeAmong(List<Piece> inputs) {
+    return inputs.stream()
+        .filter(piece -> piece.shards().size() == 1 && piece.content().shards().size() == 1)
+        .map(Piece::content)
+        .flatMap(
+            content ->
+                Stream.concat(
+                    Stream.of(content.rows()),
+                    content.indexes().stream()
+                        .filter(index -> index.settings() instanceof IndexSettings.Text)
+                        .map(Index::object)))
+        .filter(object -> object.length() > UNSPILLED_BYTES)
+        .toList();
+  }
+
+  /** Builds segments from stored ones. */
+  private interface Rewrite {
+    void run(ObjectSource source, Scratch scratch, Outputs outputs) throws IOException;
+  }
+
+  /** {@code shared} is as for {@link Fetcher#with(List, List, Fetcher.Use)}. */
+  private List<Content> run(
+      Rewrite rewrite, List<StoredObject> shared, BuildMemory.Turn turn, Outputs.Upload upload)
+      throws IOException {
+    try (Scratch scratch = newScratch();
+        var outputs = new Outputs(upload, threads.executor(), turn)) {
+      fetcher.with(
+          List.of(),
+          shared,
+          source -> {
+            rewrite.run(source, scratch, outputs);
+            return outputs;
+          });
+      return outputs.finish();
+    }
+  }
+
+  private Scratch newScratch() {
+    return new Scratch(
+        () -> {
+          cache.makeRoom(UNSPILLED_BYTES);
+          return cache.newTemporary();
+        },
+        UNSPILLED_BYTES);
+  }
+
+  Change.Fold fold(Job.Fold job, BuildMemory.Turn turn) throws IOException {
     BuildRules rules = job.rules();
-    List<Segment> inputs = job.inputs();
-    var outputs = new Outputs(built -> uploader.uploadSeal(refresh.apply(rules), built));
-    fetcher.with(
-        List.of(),
-        source -> {
-          new SegmentBuilder(engine, rules)
-              .fold(inputs, job.deletes(), job.earlier(), job.after(), source, outputs);
-          return outputs;
-        });
-    return new Change.Fold(inputs.stream().map(Segment::id).toList(), outputs.finish());
+    Rewrite rewrite =
+        (source, scratch, outputs) ->
+            new SegmentBuilder(engine, rules, scratch)
+                .fold(job.inputs(), job.deletes(), job.earlier(), job.after(), source, outputs);
+    return new Change.Fold(
+        job.inputs().stream().map(Segment::id).toList(),
+        run(rewrite, List.of(), turn, built -> uploader.uploadSeal(refresh.apply(rules), built)));
   }
 
   Change.Flush flush(Job.Flush job) throws IOException {
@@ -134,32 +188,30 @@ final class ChangeBuilder implements AutoCloseable {
             : uploader.uploadSeal(refresh.apply(job.rules()), built));
   }
 
-  Change.Fold convert(Job.Convert job) throws IOException {
-    var outputs =
-        new Outputs(
-            built ->
-                job.staysInLog(built.stream().mapToLong(BuiltSegment::length).sum())
-                    ? uploader.keepInLog(job.rules(), built)
-                    : uploader.uploadSeal(refresh.apply(job.rules()), built));
-    fetcher.with(
-        List.of(),
-        job.keptObjects(),
-        source -> {
-          convert(job, source, outputs);
-          return outputs;
-        });
-    return new Change.Fold(job.inputs().stream().map(Piece::id).toList(), outputs.finish());
+  Change.Fold convert(Job.Convert job, BuildMemory.Turn turn) throws IOException {
+    Outputs.Upload upload =
+        built ->
+            job.staysInLog(built.stream().mapToLong(BuiltSegment::length).sum())
+                ? uploader.keepInLog(job.rules(), built)
+                : uploader.uploadSeal(refresh.apply(job.rules()), built);
+    Rewrite rewrite = (source, scratch, outputs) -> convert(job, source, scratch, outputs);
+
+    return new Change.Fold(
+        job.inputs().stream().map(Piece::id).toList(),
+        run(rewrite, job.keptObjects(), turn, upload));
   }
 
-  private void convert(Job.Convert job, ObjectSource source, Outputs outputs) throws IOException {
+  private void convert(Job.Convert job, ObjectSource source, Scratch scratch, Outputs outputs)
+      throws IOException {
     Job.Carry carry = job.carry();
     if (carry == null) {
-      new SegmentBuilder(engine, job.rules())
+      new SegmentBuilder(engine, job.rules(), scratch)
           .convert(job.source(), job.inputs(), job.whole(), source, outputs);
       return;
     }
     var rows =
-        new CarriedRows(engine, job.rules(), job.source(), carry.number(), carry.began(), source);
+        new CarriedRows(
+            engine, job.rules(), job.source(), carry.number(), carry.began(), source, scratch);
     switch (carry.kind()) {
       case OUTCOMES -> rows.outcomes(job.inputs(), carry.context(), carry.after(), outputs);
       case REPLAY -> {
@@ -182,11 +234,12 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Index index(BuildRules rules, Content content, String field) throws IOException {
-    BuiltIndex built =
-        fetcher.with(
-            List.of(content.rows()),
-            source -> new SegmentBuilder(engine, rules).rebuild(content, field, source));
-    return uploader.uploadIndex(refresh.apply(rules), built);
+    try (Scratch scratch = newScratch()) {
+      var segments = new SegmentBuilder(engine, rules, scratch);
+      BuiltIndex built =
+          fetcher.with(List.of(), source -> segments.rebuild(content, field, source));
+      return uploader.uploadIndex(refresh.apply(rules), built);
+    }
   }
 
   Change.Compact summarize(Job.Summarize job) throws IOException {

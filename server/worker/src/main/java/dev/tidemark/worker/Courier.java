@@ -90,10 +90,8 @@ final class Courier {
    * Delivers a segment that is about to be uploaded to the nodes with its shards. It never waits.
    */
   void deliver(String collection, Content content, BuiltSegment built) {
-    var objects = new LinkedHashMap<>(Map.of(content.rows(), built.rows()));
-    for (int i = 0; i < built.indexes().size(); i++) {
-      objects.put(content.indexes().get(i).object(), built.indexes().get(i).bytes());
-    }
+    var objects = new LinkedHashMap<StoredObject, byte[]>();
+    built.objects().forEach(bytes -> objects.put(content.objects().get(objects.size()), bytes));
     deliver(collection, objects, copy -> copy.shards().intersects(content.shards()));
   }
 

@@ -49,14 +49,18 @@ final class ExternalChanges {
   long weigh(Change change) {
     if (change.objects().stream().allMatch(object -> object.declaredCharge() > 0)
         && !change.objects().isEmpty()) {
-      return STREAMED_BYTES;
+      return Math.min(STREAMED_BYTES, lengthOf(change.objects().stream()));
     }
     long bytes = bounded(change.objects().stream());
     return change instanceof Change.Compact ? maxBytes : bytes;
   }
 
+  private static long lengthOf(Stream<StoredObject> objects) {
+    return (long) objects.mapToDouble(object -> Math.max(0, object.length())).sum();
+  }
+
   private long bounded(Stream<StoredObject> objects) {
-    long bytes = (long) objects.mapToDouble(object -> Math.max(0, object.length())).sum();
+    long bytes = lengthOf(objects);
     if (bytes > maxBytes) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,

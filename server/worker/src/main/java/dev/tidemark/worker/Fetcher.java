@@ -1,7 +1,10 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.engine.ObjectParts;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.BlockChecksums;
+import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.cache.Hold;
 import dev.tidemark.store.cache.ObjectCache;
@@ -9,6 +12,7 @@ import dev.tidemark.store.cache.Peers;
 import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /** Reads the inputs of a build through the cache, side by side and checksummed. */
 final class Fetcher {
@@ -30,7 +35,8 @@ final class Fetcher {
   private static final long HEAP_BYTES = 1 << 20;
 
   /** And so is any object once a build has this much on the heap. */
-  private static final long HEAP_BYTES_IN_ALL = 32 << 20;
+  private static final long HEAP_BYTES_IN_ALL =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   /** Work on fetched objects, whose bytes it must not keep. */
   interface Use<T> {
@@ -69,6 +75,9 @@ final class Fetcher {
       try {
         source.prefetch(objects);
         return use.apply(source);
+      } catch (UncheckedIOException e) {
+        source.doubt();
+        throw e.getCause();
       } catch (IOException | RuntimeException e) {
         source.doubt();
         throw e;
@@ -154,8 +163,12 @@ final class Fetcher {
     private final Map<StoredObject, Hold> holds = new HashMap<>();
     private boolean closed;
 
+    /** A split reads its inputs once for each output. Shared ones were checked when they came. */
+    private final Set<StoredObject> checked = ConcurrentHashMap.newKeySet();
+
     Cached(Set<StoredObject> shared) {
       this.shared = shared;
+      checked.addAll(shared);
       shared.forEach(object -> holds.put(object, cache.hold(object)));
     }
 
@@ -179,10 +192,62 @@ final class Fetcher {
           : map(object, file);
     }
 
-    /** A shared one was checked when it came, which takes too long to repeat. */
     @Override
     public ByteBuffer readIntact(StoredObject object) throws IOException {
-      return shared.contains(object) ? read(object) : super.readIntact(object);
+      ByteBuffer bytes = checked.contains(object) ? read(object) : super.readIntact(object);
+      checked.add(object);
+      return bytes;
+    }
+
+    @Override
+    public <T> List<T> openInParts(List<StoredObject> objects, Function<ObjectParts, T> open)
+        throws IOException {
+      return objects.stream().anyMatch(this::comesInParts)
+          ? threads.map(objects, object -> open.apply(partsOf(object)))
+          : super.openInParts(objects, open);
+    }
+
+    private boolean comesInParts(StoredObject object) {
+      return BlockChecksums.suit(object.length())
+          && !shared.contains(object)
+          && atHand(object).isEmpty();
+    }
+
+    private ObjectParts partsOf(StoredObject object) throws IOException {
+      Optional<BlockChecksums> blocks =
+          comesInParts(object) && !hold(object).hasFile()
+              ? tryPart(BlockChecksums.listOf(object))
+                  .flatMap(list -> BlockChecksums.read(object, list))
+              : Optional.empty();
+      return blocks.isEmpty()
+          ? ObjectParts.of(readIntact(object))
+          : new ObjectParts(
+              Math.toIntExact(object.length()),
+              (from, length) -> readPart(object, blocks.get(), from, length));
+    }
+
+    private ByteBuffer readPart(StoredObject object, BlockChecksums blocks, int from, int length) {
+      StoredObject part = blocks.covering(from, length);
+      try {
+        Optional<ByteBuffer> bytes = tryPart(part);
+        return bytes.isPresent()
+            ? bytes.get().slice((int) (object.offset() + from - part.offset()), length)
+            : readIntact(object).slice(from, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /**
+     * Empty if the store lacks it. The whole object is then read, since only that can have been put
+     * back, or be reported as lost.
+     */
+    private Optional<ByteBuffer> tryPart(StoredObject part) throws IOException {
+      try {
+        return Optional.of(readIntact(part));
+      } catch (LostObjectException _) {
+        return Optional.empty();
+      }
     }
 
     /** A job that fails does not wait for its other fetches. */

@@ -31,10 +31,6 @@ final class JobLanes implements AutoCloseable {
   private static final int MAX_QUEUED = 256;
   private static final int REMEMBERED_JOBS = 4_096;
 
-  /** Builds are on the heap, and one may take half of it at most. */
-  private static final long MAX_SEGMENT_BYTES =
-      Runtime.getRuntime().maxMemory() / 2 / BuildMemory.HEAP_PER_BYTE;
-
   private final JobRunner runner;
   private final Consumer<FromPeer> planner;
   private final WorkerMetrics metrics;
@@ -100,7 +96,8 @@ final class JobLanes implements AutoCloseable {
 
   synchronized void beat(String address) {
     planner.accept(
-        new FromPeer.WorkerBeat(address, slots, term, List.copyOf(running), MAX_SEGMENT_BYTES));
+        new FromPeer.WorkerBeat(
+            address, slots, term, List.copyOf(running), runner.heap.maxSegmentBytes()));
   }
 
   synchronized int running() {

@@ -6,9 +6,6 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.Piece;
-import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.util.List;
@@ -18,14 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** Carries out one of the planner's jobs, on the calling thread. */
 final class JobRunner {
 
-  /** A quick job of up to this size does not wait for the long jobs' memory. */
-  private static final long SMALL_JOB_BYTES = 4 << 20;
+  /** A quick job that needs no more of the heap does not wait for the long jobs' memory. */
+  private static final long SMALL_JOB_HEAP = (4L << 20) * BuildMemory.HEAP_PER_BYTE;
 
   private final CatalogClient catalog;
   private final Courier courier;
   private final ChangeBuilder builder;
   private final ObjectStore store;
   private final Sweep sweep;
+  final JobHeap heap;
   private final BuildMemory longJobMemory;
   private final BuildMemory smallJobMemory;
 
@@ -35,15 +33,16 @@ final class JobRunner {
       ChangeBuilder builder,
       ObjectStore store,
       Sweep sweep,
-      BuildMemory longJobMemory,
+      JobHeap heap,
       int slots) {
     this.catalog = catalog;
     this.courier = courier;
     this.builder = builder;
     this.store = store;
     this.sweep = sweep;
-    this.longJobMemory = longJobMemory;
-    this.smallJobMemory = new BuildMemory(slots * SMALL_JOB_BYTES * BuildMemory.HEAP_PER_BYTE);
+    this.heap = heap;
+    this.longJobMemory = new BuildMemory(heap.shareOfJobs());
+    this.smallJobMemory = new BuildMemory(slots * SMALL_JOB_HEAP);
   }
 
   /** Returns the file that it has written, if it is a spill. */
@@ -53,36 +52,24 @@ final class JobRunner {
           build(
               work,
               compact.rules(),
-              compact.inputs(),
-              () ->
+              turn ->
                   builder.compact(
                       compact.rules(),
                       compact.inputs(),
                       compact.context(),
                       compact.parts(),
-                      compact.gather()));
-      case Job.Fold fold ->
-          build(
-              work,
-              fold.rules(),
-              fold.inputs().stream().map(Piece::whole).toList(),
-              () -> builder.fold(fold));
-      case Job.Flush flush ->
-          build(
-              work,
-              flush.rules(),
-              TailEntries.of(flush.entries()).heapBytes(),
-              () -> builder.flush(flush));
+                      compact.gather(),
+                      turn));
+      case Job.Fold fold -> build(work, fold.rules(), turn -> builder.fold(fold, turn));
+      case Job.Flush flush -> build(work, flush.rules(), _ -> builder.flush(flush));
       case Job.Rebuild rebuild ->
           build(
               work,
               rebuild.rules(),
-              List.of(Piece.whole(rebuild.segment())),
-              () -> builder.swap(rebuild.rules(), rebuild.segment(), rebuild.field()));
-      case Job.Summarize summary ->
-          build(work, summary.rules(), List.of(), () -> builder.summarize(summary));
+              _ -> builder.swap(rebuild.rules(), rebuild.segment(), rebuild.field()));
+      case Job.Summarize summary -> build(work, summary.rules(), _ -> builder.summarize(summary));
       case Job.Convert convert ->
-          build(work, convert.rules(), convert.inputs(), () -> builder.convert(convert));
+          build(work, convert.rules(), turn -> builder.convert(convert, turn));
       case Job.Spill spill -> {
         return builder.spill(spill);
       }
@@ -92,22 +79,22 @@ final class JobRunner {
     return null;
   }
 
-  private void build(
-      ToPeer.Work work, BuildRules rules, List<Piece> inputs, BuildMemory.Work<Change> make)
-      throws IOException {
-    build(work, rules, inputs.stream().mapToLong(JobRunner::bytesOf).sum(), make);
+  private interface Build {
+    Change run(BuildMemory.Turn turn) throws IOException;
   }
 
-  private void build(ToPeer.Work work, BuildRules rules, long read, BuildMemory.Work<Change> make)
-      throws IOException {
+  private void build(ToPeer.Work work, BuildRules rules, Build make) throws IOException {
     Job job = work.job();
     CollectionSpec spec = rules.spec();
     courier.prepare(spec.name());
-    // A job holds one output at a time, however much it reads.
-
-    long bytes = Math.min(read + patchedBytes(job), rules.maxSegmentBytes());
-    boolean small = job.quick() && bytes <= SMALL_JOB_BYTES;
-    Change change = (small ? smallJobMemory : longJobMemory).with(bytes, make);
+    long needed = heap.neededBy(job);
+    BuildMemory memory = job.quick() && needed <= SMALL_JOB_HEAP ? smallJobMemory : longJobMemory;
+    // Quick jobs are many, and their inputs and outputs are on the heap.
+    boolean onlyToBuild = !job.quick() && job instanceof Job.Compact;
+    Change change;
+    try (BuildMemory.Turn turn = memory.turn(needed, onlyToBuild)) {
+      change = make.run(turn);
+    }
     courier.deliver(spec.name(), change);
     // A change's first file is its key, and a compaction may leave nothing.
     List<Call.Write> key =
@@ -117,25 +104,5 @@ final class JobRunner {
 
     catalog.submit(
         Call.Submit.of(spec, key, change, false).by(work), () -> builder.discard(change));
-  }
-
-  /** A patch is small, and the row that it is settled into may be as large as any. */
-  private static long patchedBytes(Job job) {
-    if (!(job instanceof Job.Compact compact) || compact.context() == null) {
-      return 0;
-    }
-    return compact.inputs().stream().mapToLong(piece -> piece.content().editCount()).sum()
-        * compact.context().stream()
-            .mapToLong(
-                piece ->
-                    bytesOf(Piece.whole(piece.segment())) / Math.max(1, piece.content().rowCount()))
-            .max()
-            .orElse(0);
-  }
-
-  private static long bytesOf(Piece piece) {
-    return piece.content().objects().stream().mapToLong(StoredObject::length).sum()
-        * piece.shards().size()
-        / piece.content().shards().size();
   }
 }

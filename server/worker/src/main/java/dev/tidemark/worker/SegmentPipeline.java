@@ -72,7 +72,10 @@ public final class SegmentPipeline implements AutoCloseable {
   /** Replaces pieces of the current version by their newest row or delete of each id. */
   public ChangeRequest compact(List<Piece> inputs) throws IOException {
     BuildRules now = rules.get();
-    return request(now, builder.compact(now, inputs, null, List.of(now.spec().allShards()), false));
+    return request(
+        now,
+        builder.compact(
+            now, inputs, null, List.of(now.spec().allShards()), false, BuildMemory.alone()));
   }
 
   /** Rebuilds one index of a segment of the current version, with the collection's settings. */

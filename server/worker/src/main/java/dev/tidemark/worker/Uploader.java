@@ -3,11 +3,13 @@ package dev.tidemark.worker;
 import dev.tidemark.engine.BuiltIndex;
 import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.engine.SegmentFile;
+import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.BlockChecksums;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.wire.RecentObjects;
@@ -16,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 
 /**
  * Puts built objects in the store. Every attempt has a name of its own, so none is written twice.
@@ -27,6 +28,9 @@ final class Uploader {
 
   /** A larger output gets a file for each object, so that a replaced index can leave the store. */
   private static final long SHARED_OUTPUT_BYTES = 4 << 20;
+
+  /** A shared file is put together on the heap, which a converted segment may be too large for. */
+  private static final long SHARED_SEAL_BYTES = 32 << 20;
 
   private final ObjectStore store;
   private final Threads threads;
@@ -53,7 +57,7 @@ final class Uploader {
   List<Content> uploadSeal(
       BuildRules rules, List<BuiltSegment> segments, BiConsumer<Content, BuiltSegment> named)
       throws IOException {
-    return upload(rules, segments, Long.MAX_VALUE, named);
+    return upload(rules, segments, SHARED_SEAL_BYTES, named);
   }
 
   /** Uploads segments that may stay for long. */
@@ -105,11 +109,11 @@ final class Uploader {
 
   StoredObject uploadObject(BuildRules rules, byte[] bytes) throws IOException {
     int checksum = StoredObject.checksum(ByteBuffer.wrap(bytes));
-    return new StoredObject(put(rules, bytes), 0, bytes.length, checksum);
+    return new StoredObject(put(rules, Payload.of(bytes)), 0, bytes.length, checksum);
   }
 
   Index uploadIndex(BuildRules rules, BuiltIndex index) throws IOException {
-    Index uploaded = index.at(put(rules, index.bytes()), 0);
+    Index uploaded = index.at(put(rules, Payload.of(List.of(index.bytes()))), 0);
     remember(uploaded, index);
     return uploaded;
   }
@@ -131,7 +135,7 @@ final class Uploader {
     for (int i = 0; i < segments.size(); i++) {
       named.accept(file.contents().get(i), segments.get(i));
     }
-    put(file.name(), file.bytes());
+    put(file.name(), Payload.of(file.bytes()));
     var contents = new ArrayList<Content>();
     for (Content content : file.contents()) {
       contents.add(uploaded(segments.get(contents.size()), content.rows(), content.indexes()));
@@ -140,22 +144,28 @@ final class Uploader {
   }
 
   private Content uploadApart(BuildRules rules, BuiltSegment segment) throws IOException {
-    byte[] rows = segment.rows();
-    List<String> files =
-        threads.map(
-            Stream.concat(Stream.of(rows), segment.indexes().stream().map(BuiltIndex::bytes))
-                .toList(),
-            bytes -> put(rules, bytes));
+    ByteBuffer rows = segment.rows();
+    var payloads = new ArrayList<Payload>();
+    payloads.add(
+        Payload.of(
+            BlockChecksums.suit(rows.remaining())
+                ? List.of(rows, BlockChecksums.listFor(rows))
+                : List.of(rows)));
+    segment.indexes().forEach(index -> payloads.add(Payload.of(List.of(index.bytes()))));
+    List<String> files = threads.map(payloads, payload -> put(rules, payload));
     var indexes = new ArrayList<Index>();
     for (BuiltIndex index : segment.indexes()) {
       indexes.add(index.at(files.get(1 + indexes.size()), 0));
     }
-    int crc32c = StoredObject.checksum(ByteBuffer.wrap(rows));
-    return uploaded(segment, new StoredObject(files.getFirst(), 0, rows.length, crc32c), indexes);
+    int crc32c = StoredObject.checksum(rows);
+    return uploaded(
+        segment, new StoredObject(files.getFirst(), 0, rows.remaining(), crc32c), indexes);
   }
 
   private Content uploaded(BuiltSegment segment, StoredObject rows, List<Index> indexes) {
-    recent.put(rows, segment.rows());
+    if (segment.rows().hasArray()) {
+      recent.put(rows, SpillOutput.arrayOf(segment.rows()));
+    }
     for (int i = 0; i < indexes.size(); i++) {
       remember(indexes.get(i), segment.indexes().get(i));
     }
@@ -164,19 +174,19 @@ final class Uploader {
 
   /** Builds read only rows, so an index is kept only if it may be delivered. */
   private void remember(Index index, BuiltIndex built) {
-    if (built.bytes().length <= Courier.MAX_JOB_BYTES) {
-      recent.put(index.object(), built.bytes());
+    if (built.bytes().remaining() <= Courier.MAX_JOB_BYTES) {
+      recent.put(index.object(), SpillOutput.arrayOf(built.bytes()));
     }
   }
 
   /** Returns the file's name. */
-  private String put(BuildRules rules, byte[] bytes) throws IOException {
-    return put(names.fresh(rules), bytes);
+  private String put(BuildRules rules, Payload payload) throws IOException {
+    return put(names.fresh(rules), payload);
   }
 
-  private String put(String name, byte[] bytes) throws IOException {
+  private String put(String name, Payload payload) throws IOException {
     try {
-      store.put(name, Payload.of(bytes));
+      store.put(name, payload);
       return name;
     } catch (IOException e) {
       litter.add(List.of(name));

@@ -97,7 +97,13 @@ public final class WorkerProcess implements AutoCloseable {
         .warn(store::trouble);
     var runner =
         new JobRunner(
-            catalog, courier, builder, store, sweep, new BuildMemory(heap / 3), config.slots());
+            catalog,
+            courier,
+            builder,
+            store,
+            sweep,
+            new JobHeap(heap, builder.engine.buildsOnDisk()),
+            config.slots());
     jobs = parts.own(new JobLanes(runner, config.slots(), link::send, metrics));
     metrics.gauge("tidemark_worker_jobs", "Jobs running or queued.", jobs::running);
     writes = parts.own(new WriteService(wire, catalog, courier, builder, metrics, heap / 2));
