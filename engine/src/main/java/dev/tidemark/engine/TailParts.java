@@ -31,8 +31,6 @@ public final class TailParts {
   /** Parts are weighed by their lines. Up to this length they are all of one size. */
   private static final long SMALLEST_BYTES = 1 << 10;
 
-  private static final long LARGEST_BYTES = 512 << 10;
-
   /** While a search waits, no more is joined than takes about a millisecond. */
   private static final long LARGEST_IN_HASTE = 16 << 10;
 
@@ -77,12 +75,14 @@ public final class TailParts {
    * Chooses the parts for what some shards read of a tail. It is quick, and builds none.
    *
    * @param earlier parts of the same shards, whose objects are still open
+   * @param mostBytes the most lines of a part that has several entries
    */
   public static TailParts plan(
       CollectionSpec spec,
       ShardSet shards,
       List<TailEntry> entries,
       List<TailParts> earlier,
+      long mostBytes,
       boolean inHaste) {
     var built = new HashMap<Long, Part>();
     long end = entries.isEmpty() ? 0 : entries.getLast().change();
@@ -101,20 +101,23 @@ public final class TailParts {
         at = TailEntries.countThrough(entries, part.last) - 1;
       } else {
         TailEntry.cutTo(shards, entries.subList(at, at + 1))
-            .forEach(entry -> addUnbuilt(parts, spec, entry));
+            .forEach(entry -> addUnbuilt(parts, spec, entry, mostBytes));
       }
     }
     if (!parts.isEmpty() && parts.getLast().piece == null) {
-      joinLast(parts, inHaste ? LARGEST_IN_HASTE : LARGEST_BYTES);
+      joinLast(parts, inHaste ? Math.min(LARGEST_IN_HASTE, mostBytes) : mostBytes);
     }
     return new TailParts(parts);
   }
 
-  private static void addUnbuilt(List<Part> parts, CollectionSpec spec, TailEntry entry) {
+  private static void addUnbuilt(
+      List<Part> parts, CollectionSpec spec, TailEntry entry, long mostBytes) {
     var part =
         new Part(entry.change(), entry.change(), entry.heapBytes(), entry.hasEdits(), spec, null);
     boolean joins =
-        !parts.isEmpty() && parts.getLast().piece == null && parts.getLast().bytes < LARGEST_BYTES;
+        !parts.isEmpty()
+            && parts.getLast().piece == null
+            && parts.getLast().bytes + part.bytes <= mostBytes;
     parts.add(joins ? parts.removeLast().with(part) : part);
   }
 

@@ -66,7 +66,7 @@ class LayersAgainstModelTest {
           change();
         } while (random.nextInt(4) == 0);
         parts =
-            TailParts.plan(shelf.spec(), all, tail, List.of(parts), random.nextBoolean())
+            TailParts.plan(shelf.spec(), all, tail, List.of(parts), 512 << 10, random.nextBoolean())
                 .build(shelf.engine, all, tail, shelf::keep);
         List<Piece> pieces = Stream.concat(shelf.pieces.stream(), parts.pieces().stream()).toList();
         slice = shelf.engine.slice(shelf.spec(), all, pieces, shelf::open, slice, shelf::keep);

@@ -44,7 +44,7 @@ class TailPartsTest extends EditingTest {
         }
         if (dice.nextBoolean()) {
           parts =
-              TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), dice.nextBoolean())
+              TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 4 << 10, dice.nextBoolean())
                   .build(shelf.engine, ALL, tail, shelf::keep);
           slice = shelf.sliceWith(parts, slice);
           assertThat(all(slice)).as("step %d", step).isEqualTo(all(sealed.slice()));
@@ -59,10 +59,24 @@ class TailPartsTest extends EditingTest {
     for (int row = 0; row < 1_000; row++) {
       tail.add(shelf.entry(("{\"id\":\"" + row + "\"}").getBytes(StandardCharsets.UTF_8), 0));
       parts =
-          TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), false)
+          TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 512 << 10, false)
               .build(shelf.engine, ALL, tail, shelf::keep);
       assertThat(parts.pieces()).hasSizeLessThan(20);
     }
+  }
+
+  @Test
+  void aFlushHasNoMoreBuiltAgainThanOnePartMayHave() throws IOException {
+    for (int row = 0; row < 1_000; row++) {
+      tail.add(shelf.entry(("{\"id\":\"" + row + "\"}").getBytes(StandardCharsets.UTF_8), 0));
+    }
+    TailParts parts =
+        TailParts.plan(shelf.spec(), ALL, tail, List.of(), 8 << 10, false)
+            .build(shelf.engine, ALL, tail, shelf::keep);
+    flush(3);
+    assertThat(
+            TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 8 << 10, false).unbuiltBytes())
+        .isBetween(1L, 8L << 10);
   }
 
   private void flush(int count) {

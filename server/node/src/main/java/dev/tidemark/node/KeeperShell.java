@@ -269,7 +269,8 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     inAll.addAndGet(charge);
     if (!keeper.tryCharge(charge)) {
       throw new TidemarkException(
-          ErrorCode.NO_ROOM, "its budget has no room for the rows that patches give");
+          ErrorCode.NO_ROOM,
+          "its budget has no room for the rows that it builds from small writes and patches");
     }
     try {
       List<OpenObject> open = loader.keepPatched(piece, objects);

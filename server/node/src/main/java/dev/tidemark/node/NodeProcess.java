@@ -82,7 +82,7 @@ public final class NodeProcess implements AutoCloseable {
         .watch(
             plan ->
                 store.setConditions(StoreConditions.parse(config.storeConditions(), plan.store())));
-    var engines = new Engines(Engine.configured(), config.engines());
+    var engines = new Engines(Engine.configured(), config.engines(), config.budgetBytes());
     EventLog events = data.own(new EventLog(config.eventLog()));
     loader =
         data.own(new Loader(engines, store, config.dir().resolve("cache"), wire.faults(), events));

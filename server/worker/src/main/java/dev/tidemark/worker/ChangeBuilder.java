@@ -182,6 +182,11 @@ final class ChangeBuilder implements AutoCloseable {
 
   Change.Flush flush(Job.Flush job) throws IOException {
     List<BuiltSegment> built = new SegmentBuilder(engine, job.rules()).flush(job.entries());
+    Optional<Job.Flush> shorter =
+        job.shortened(built.stream().mapToLong(BuiltSegment::charge).sum());
+    if (shorter.isPresent()) {
+      return flush(shorter.get());
+    }
     return job.changeOf(
         job.staysInLog(built.stream().mapToLong(BuiltSegment::length).sum())
             ? uploader.keepInLog(job.rules(), built)

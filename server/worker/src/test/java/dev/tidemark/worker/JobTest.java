@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class JobTest extends WorkerFixture {
@@ -105,6 +106,28 @@ class JobTest extends WorkerFixture {
     for (StoredObject object : logged) {
       assertThat(store.read(Objects.requireNonNull(places.get(object)))).isEqualTo(object.logged());
     }
+  }
+
+  @Test
+  void aFlushTakesOnlyAsManyEntriesAsFitHalfASlot() throws Exception {
+    BuildRules rules = coordinator.rules.withMaxSegmentBytes(100_000);
+    List<TailEntry> entries =
+        IntStream.range(1, 100)
+            .mapToObj(
+                at ->
+                    new TailEntry(
+                        at,
+                        0,
+                        0,
+                        0,
+                        TailRows.check(
+                            Engine.configured(), rules.spec(), rows(50 * at, 50 * at + 50))))
+            .toList();
+    var flush = (Change.Flush) run(new Job.Flush(rules, entries, null));
+    assertThat(flush.outputs().stream().mapToLong(Content::charge).sum())
+        .isLessThanOrEqualTo(50_000);
+    assertThat(flush.outputs().stream().mapToLong(Content::rowCount).sum())
+        .isEqualTo(50 * flush.last());
   }
 
   @Test

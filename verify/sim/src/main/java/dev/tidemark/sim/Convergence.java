@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -101,11 +102,25 @@ final class Convergence {
         .filter(collection -> collection.state() != State.SETTLED)
         .map(
             collection ->
-                collection.name()
-                    + " to be reported as settled: "
-                    + sim.call(new Call.Status(collection.name())).waits())
+                collection.name() + " to be reported as settled: " + waitsOf(collection.name()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** A late drop may overtake the question. */
+  private Object waitsOf(String name) {
+    var answers = new ArrayList<Object>();
+    sim.client.call(
+        new Call.Status(name),
+        status -> answers.add(status.waits()),
+        why -> {
+          if (why.code() != ErrorCode.NOT_FOUND) {
+            throw why;
+          }
+          answers.add(why.getMessage());
+        });
+    sim.await(30_000, () -> answers.isEmpty() ? "the status of " + name : null);
+    return answers.getFirst();
   }
 
   @Nullable String unserved() {

@@ -12,6 +12,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,19 @@ public sealed interface Job {
     @Override
     public boolean quick() {
       return true;
+    }
+
+    /**
+     * The job for fewer of its entries, if all of them have come to more than half a node's slot.
+     * See {@link TailSizes}.
+     */
+    public Optional<Flush> shortened(long charge) {
+      long most = rules.maxSegmentBytes() / 2;
+      if (cut != null || entries.size() == 1 || charge <= most) {
+        return Optional.empty();
+      }
+      int count = (int) Math.max(1, entries.size() * Math.min(0.5, (double) most / charge));
+      return Optional.of(new Flush(rules, entries.subList(0, count), null));
     }
 
     /** A draft or a rollback waits for its cut, and so need not wait for the store too. */

@@ -3,6 +3,7 @@ package dev.tidemark.node.load;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
@@ -49,7 +50,10 @@ final class BuiltInEngine implements ServingEngine {
   private final ExecutorService edited = lane("open-edited-");
   private final ExecutorService large = lane("open-large-");
 
-  BuiltInEngine(Engine engine) throws IOException {
+  private final long partBytes;
+
+  BuiltInEngine(Engine engine, long budgetBytes) throws IOException {
+    this.partBytes = TailSizes.partBytes(budgetBytes);
     this.engine = engine;
     this.memory = ObjectMemory.ofThisProcess(engine);
   }
@@ -79,6 +83,7 @@ final class BuiltInEngine implements ServingEngine {
             snapshot.id().shards(),
             snapshot.entries(),
             List.of(tailOf(base), tailOf(lender)),
+            partBytes,
             snapshot.isAwaited());
     Executor lane = laneOf(snapshot, tail, previous);
     PatchStore paced =

@@ -17,8 +17,9 @@ public final class Engines implements Closeable {
   final BuiltInEngine builtIn;
   private final Map<String, ProcessEngine> beside = new TreeMap<>();
 
-  public Engines(Engine inProcess, List<SupervisedEngine.Settings> others) throws IOException {
-    builtIn = new BuiltInEngine(inProcess);
+  public Engines(Engine inProcess, List<SupervisedEngine.Settings> others, long budgetBytes)
+      throws IOException {
+    builtIn = new BuiltInEngine(inProcess, budgetBytes);
     for (SupervisedEngine.Settings settings : others) {
       beside.put(settings.name(), new ProcessEngine(settings));
     }

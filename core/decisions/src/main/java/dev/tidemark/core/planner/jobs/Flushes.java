@@ -260,7 +260,7 @@ public final class Flushes {
     return isDue() || matters() || collection.state().cuts().findAny().isPresent();
   }
 
-  /** Lines and their indexes must fit a node's slot, whatever their words. */
+  /** Usual lines then fit half of a node's slot. A worker takes fewer if these do not. */
   private static long maxBytes(long maxSegmentBytes) {
     return Math.min(maxSegmentBytes / 4, Tail.JOB_BYTES);
   }

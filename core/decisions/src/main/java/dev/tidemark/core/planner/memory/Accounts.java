@@ -69,11 +69,13 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       for (Waiting change : replacements) {
         growth += Math.max(0, footprint.growth(change, kept));
       }
+      long rebuilt =
+          rebuilt(replacements, replica) + rebuilt(collection.backlog().inNext(), replica);
       action.accept(
           replica,
           new Share(
-              replica.held().bytes() + patched + footprint.tail().of(active),
-              replica.held().replacementBytes(),
+              replica.held().bytes() + patched + footprint.tail().of(active) + rebuilt,
+              replica.held().replacementBytes() + rebuilt,
               steady,
               kept.isEmpty() ? steady : 0,
               saved + growth,
@@ -81,6 +83,14 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
               kept.isEmpty() ? 0 : owed(replica, kept, ahead),
               Math.max(0, footprint.expected(kept) - saved)));
     }
+  }
+
+  private long rebuilt(List<Waiting> changes, ReplicaState replica) {
+    long bytes = 0;
+    for (Waiting change : changes) {
+      bytes += reservations.footprint().tail().rebuilt(change, replica);
+    }
+    return bytes;
   }
 
   /** What waits for room that will not come by itself: inactive copies, and the seals' backlog. */

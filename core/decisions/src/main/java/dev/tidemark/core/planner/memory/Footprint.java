@@ -6,6 +6,7 @@ import dev.tidemark.core.planner.state.Backlog;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -101,7 +102,7 @@ public final class Footprint {
 
   /** What so many patches give if they meet the tail's longest lines, with their indexes. */
   private long patchedInTail(double count) {
-    return TailCharge.MOST_PER_BYTE * collection.state().tail().all().bytesOfLongest(count);
+    return TailSizes.MOST_PER_BYTE * collection.state().tail().all().bytesOfLongest(count);
   }
 
   /** Takes the creator's word, for some time, on what one copy will grow to. */

@@ -208,7 +208,8 @@ public final class Reservations {
       }
       long largest = Footprint.largest(change.added(), shards);
       long toBuild = unbuilt.bytes(change, shards);
-      long load = replica.held().bytesToAdd(objects) + toBuild;
+      long load =
+          replica.held().bytesToAdd(objects) + toBuild + footprint.tail().rebuilt(change, replica);
       var claim = new Claim(kind, Ledger.Line.DELETES, load, growth + toBuild, largest, queues);
       if (collection.isDraft()) {
         claims.put(replica, claim.asOptional());

@@ -3,8 +3,11 @@ package dev.tidemark.core.planner.memory;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.TailProgress;
+import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
@@ -22,9 +25,6 @@ import java.util.Objects;
 public final class TailCharge {
   /** A measurement is worth a record if it corrects the charge by one part in so many. */
   private static final int WORTH_RECORDING = 8;
-
-  /** Chinese text whose words all differ takes fifteen times its length. */
-  static final int MOST_PER_BYTE = 20;
 
   /** A row has a place in each column, with a value or without. */
   private static final int MOST_PER_FIELD = 8;
@@ -107,6 +107,18 @@ public final class TailCharge {
     return charge + rest;
   }
 
+  /**
+   * What a node needs beside the objects of a change, to build again a part of the tail that it
+   * cuts.
+   */
+  long rebuilt(Waiting change, ReplicaState replica) {
+    if (!change.flushesTail()) {
+      return 0;
+    }
+    long part = TailSizes.MOST_PER_BYTE * TailSizes.partBytes(replica.node().budgetBytes());
+    return Math.min(part, of(replica.activeShards()));
+  }
+
   /** The most that one more entry adds for some shards. */
   long added(TailEntry entry, ShardSet shards) {
     long more = most(entry, shards);
@@ -123,7 +135,7 @@ public final class TailCharge {
 
   private static long most(TailEntry entry, ShardLines lines, int fields) {
     return entry.chargeOf(lines)
-        + (long) (MOST_PER_BYTE - TailEntry.CHARGE_PER_BYTE) * lines.bytes().length
+        + (long) (TailSizes.MOST_PER_BYTE - TailEntry.CHARGE_PER_BYTE) * lines.bytes().length
         + (long) MOST_PER_FIELD * fields * (lines.rows() - lines.deletes());
   }
 
