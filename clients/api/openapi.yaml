@@ -2224,7 +2224,7 @@ components:
               type: string
               enum:
                 [bad_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
-                 duplicate, cursor_expired, stale_token, expired_token, fenced, too_large,
+                 duplicate, cursor_expired, forgotten, stale_token, expired_token, fenced, too_large,
                  wrong_cluster, overloaded, backlog, over_quota, log_full, internal, no_room,
                  not_leader, behind, view_not_held, timeout, unavailable]
             message: {type: string}

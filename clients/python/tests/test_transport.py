@@ -172,6 +172,26 @@ class TransportTest(unittest.TestCase):
         self.assertNotEqual(forked, parent)
         self.assertEqual(again, parent)
 
+    def test_numbers_its_writes_and_is_a_new_writer_after_a_fork_or_a_failure(self) -> None:
+        saved: Reply = 200, {"change": 1}
+        node = self.node(in_turn(saved, saved, saved, refusal(410, "forgotten"), saved))
+        client = self.client(node)
+        # The outer write is open while its rows are read.
+        client.write("a", ({"id": str(client.write("b", [{"id": "y"}]))} for _ in range(1)))
+        if (child := os.fork()) == 0:
+            try:
+                client.write("a", [{"id": "x"}])
+            finally:
+                os._exit(0)
+        os.waitpid(child, 0)
+        with self.assertRaises(TidemarkError):
+            client.write("a", [{"id": "x"}])
+        client.write("a", [{"id": "x"}])
+        keys = [each.headers["Idempotency-Key"].split(":") for each in node.requests]
+        writers = [key[1] for key in keys]
+        self.assertEqual([writers.index(each) for each in writers], [0, 0, 2, 0, 4])
+        self.assertEqual([":".join(key[2:4]) for key in keys], ["1:0", "0:0", "0:0", "2:2", "3:3"])
+
     def test_writes_after_its_connection_was_closed_and_its_token_expired(self) -> None:
         saved: Reply = 200, {"change": 1}
         node = self.node(in_turn(saved, refusal(412, "expired_token", write_token="20.1"), saved))

@@ -223,7 +223,10 @@ class Tidemark:
         key: str | None,
         headers: Mapping[str, str],
     ) -> Json:
-        if key and not (isinstance(key, str) and re.fullmatch("[ -~]{1,128}", key)):
+        if not key:
+            with self._transport.keys().key() as numbered:
+                return self._save(collection, kind, lines, numbered, headers)
+        if not (isinstance(key, str) and re.fullmatch("[ -~]{1,128}", key)):
             message = "the idempotency key must be a str of 1 to 128 printable ASCII characters"
             raise TidemarkError("bad_request", message, False)
         body = b"\n".join(map(_json, lines))

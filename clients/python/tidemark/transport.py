@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from .attempts import WRITE_TOKEN, Attempts, Call
 from .connections import Connections
 from .errors import TidemarkError
+from .key_sequence import KeySequence
 from .nodes import Nodes
 from .retry_budget import RetryBudget
 from .types import Json
@@ -28,11 +29,13 @@ _COLLECTION = re.compile("/v1/collections/[^/]+")
 class _OfProcess:
     """
     What a forked child must not inherit. On its parent's sockets each would read the other's
-    replies, and a lock may be held by a thread that the child does not have.
+    replies, each would end the other's numbered writes, and a lock may be held by a thread that the
+    child does not have.
     """
 
     connections: Connections
     lock: threading.Lock = field(default_factory=threading.Lock)
+    keys: KeySequence = field(default_factory=KeySequence)
     retries: dict[str, RetryBudget] = field(default_factory=dict)
 
 
@@ -55,6 +58,9 @@ class Transport:
 
     def lock(self) -> threading.Lock:
         return self._own().lock
+
+    def keys(self) -> KeySequence:
+        return self._own().keys
 
     def send(self, call: Call) -> Json:
         """

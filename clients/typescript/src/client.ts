@@ -1,4 +1,5 @@
 import { stringify } from "./json.js";
+import { KeySequence } from "./key-sequence.js";
 import { SeenVersion } from "./seen-version.js";
 import { type Call, CallToken, type Options, TidemarkError, Transport } from "./transport.js";
 import type {
@@ -28,6 +29,7 @@ const TOKEN_MS = 5 * 60_000;
 export class Tidemark {
   readonly #transport: Transport;
   readonly #hedgeAfterMs: number;
+  readonly #keys = new KeySequence();
   readonly #seen = new Map<string, SeenVersion>();
   readonly #writeTokens = new Map<string, { value: string; at: number }>();
 
@@ -103,7 +105,7 @@ export class Tidemark {
   async write<Row = Fields>(
     collection: string,
     rows: Write<Row>[],
-    idempotencyKey: string = crypto.randomUUID(),
+    idempotencyKey?: string,
   ): Promise<number> {
     return (await this.#save(collection, "rows", rows.map(json).join("\n"), idempotencyKey)).change;
   }
@@ -116,7 +118,7 @@ export class Tidemark {
   ): Promise<Schemas["Saved"]> {
     if (!/^[\w.:/-]+$/.test(at.source)) throw badRequest("that is not a valid name for a source");
     const after = at.after === undefined ? "" : `; after=${at.after}`;
-    return this.#save(collection, "rows", rows.map(json).join("\n"), crypto.randomUUID(), {
+    return this.#save(collection, "rows", rows.map(json).join("\n"), undefined, {
       "tidemark-source": `${at.source}=${at.position}${after}`,
     });
   }
@@ -125,7 +127,7 @@ export class Tidemark {
   async deleteWhere(
     collection: string,
     filter: Schemas["Filter"][],
-    idempotencyKey: string = crypto.randomUUID(),
+    idempotencyKey?: string,
   ): Promise<number> {
     return (await this.#save(collection, "delete", json({ filter }), idempotencyKey)).change;
   }
@@ -137,7 +139,7 @@ export class Tidemark {
   async submit(
     collection: string,
     request: Schemas["ChangeRequest"],
-    idempotencyKey: string = crypto.randomUUID(),
+    idempotencyKey?: string,
   ): Promise<number> {
     return (await this.#save(collection, "changes", json(request), idempotencyKey)).change;
   }
@@ -155,9 +157,12 @@ export class Tidemark {
     collection: string,
     call: string,
     body: string,
-    idempotencyKey: string,
+    idempotencyKey: string | undefined,
     headers: Record<string, string> = {},
   ): Promise<Schemas["Saved"]> {
+    if (idempotencyKey === undefined) {
+      return this.#keys.withKey((key) => this.#save(collection, call, body, key, headers));
+    }
     if (!/^[ -~]{1,128}$/.test(idempotencyKey)) {
       throw badRequest("the idempotency key must be 1 to 128 printable ASCII characters");
     }

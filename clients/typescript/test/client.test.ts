@@ -67,6 +67,23 @@ test("a write keeps its key through refusals, proxies' errors and broken connect
   assert.ok(keys.every((key) => key !== undefined && key === keys[0]));
 });
 
+test("writes are numbered, name the first that is open, and change writer at a failure", async (t) => {
+  const saved = reply(200, { change: 1 });
+  const node = await scripted(t, saved, saved, refuse(410, "forgotten"), saved);
+  const client = new Tidemark({ urls: [node.url] });
+  const write = () => client.write("a", [{ id: "x" }]);
+  await Promise.all([write(), write()]);
+  await assert.rejects(write(), { code: "forgotten" });
+  await write();
+  const keys = node.requests.map((each) => String(each.headers["idempotency-key"]).split(":"));
+  const writers = keys.map((key) => key[1]);
+  assert.deepEqual(
+    writers.map((each) => writers.indexOf(each)),
+    [0, 0, 0, 3],
+  );
+  assert.deepEqual(keys.map((key) => `${key[2]}:${key[3]}`).sort(), ["0:0", "1:0", "2:2", "3:3"]);
+});
+
 const stale = (code: string, write_token: string) =>
   reply(412, { error: { code, message: "no", retryable: false, write_token } });
 const tokens = (node: Awaited<ReturnType<typeof scripted>>) =>

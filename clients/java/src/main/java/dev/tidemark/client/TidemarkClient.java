@@ -17,15 +17,16 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.KeySequence;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ public final class TidemarkClient implements AutoCloseable {
   private static final long SEARCH_GRACE_MS = 250;
 
   private final Calls calls;
+  private final KeySequence keys = new KeySequence(new SecureRandom()::nextLong);
   private final boolean carryVersions;
   private final boolean routeToEntries;
   private final Duration hedgeAfter;
@@ -151,7 +153,12 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Saves a batch exactly once, and returns its change number, for {@code minChange}. */
   public long write(String collection, Batch batch) {
-    return write(collection, batch.toJsonLines(), UUID.randomUUID().toString());
+    return write(collection, batch.toJsonLines());
+  }
+
+  /** The same for JSON Lines. */
+  public long write(String collection, byte[] jsonLines) {
+    return saveNumbered(collection, "/rows", jsonLines, null).change();
   }
 
   /**
@@ -164,11 +171,12 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Saves a batch with its position in a stream, unless the collection is at or past that. */
   public WriteResponse write(String collection, Batch batch, SourcePosition position) {
-    return save(collection, "/rows", batch.toJsonLines(), UUID.randomUUID().toString(), position);
+    return saveNumbered(collection, "/rows", batch.toJsonLines(), position);
   }
 
   public CompletableFuture<Long> writeAsync(String collection, Batch batch) {
-    return writeAsync(collection, batch.toJsonLines(), UUID.randomUUID().toString());
+    byte[] jsonLines = batch.toJsonLines();
+    return calls.async(() -> write(collection, jsonLines));
   }
 
   public CompletableFuture<Long> writeAsync(
@@ -178,7 +186,8 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Deletes the rows that pass every filter, as one change, and returns its number. */
   public long delete(String collection, List<Filter> filter) {
-    return delete(collection, filter, UUID.randomUUID().toString());
+    return saveNumbered(collection, "/delete", Json.write(new DeleteRequest(filter)), null)
+        .change();
   }
 
   public long delete(String collection, List<Filter> filter, String idempotencyKey) {
@@ -192,7 +201,19 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Saves a change with its position in a stream, unless the collection is at or past that. */
   public WriteResponse submit(String collection, ChangeRequest change, SourcePosition position) {
-    return save(collection, "/changes", Json.write(change), UUID.randomUUID().toString(), position);
+    return saveNumbered(collection, "/changes", Json.write(change), position);
+  }
+
+  private WriteResponse saveNumbered(
+      String collection, String call, byte[] body, @Nullable SourcePosition position) {
+    KeySequence.Ticket ticket = keys.begin();
+    WriteResponse saved = null;
+    try {
+      saved = save(collection, call, body, ticket.key(), position);
+      return saved;
+    } finally {
+      keys.end(ticket, saved != null);
+    }
   }
 
   private long save(String collection, String call, byte[] body, String key) {

@@ -15,6 +15,8 @@ public enum ErrorCode {
   /** The write is at or below its source's position. A node answers that as a success. */
   DUPLICATE(409),
   CURSOR_EXPIRED(410),
+  /** The writer of a {@link NumberedKey} has ended that call, and its receipt may be gone. */
+  FORGOTTEN(410),
   /** No attempt with the call's {@link WriteToken} took effect or ever will. Send the fresh one. */
   STALE_TOKEN(412),
   /** The call's token is so old that the catalog cannot tell whether an attempt took effect. */
@@ -70,7 +72,11 @@ public enum ErrorCode {
 
   /** Whether the attempt that got it may have taken effect, or may yet. */
   public boolean leavesDoubt() {
-    return this == UNAVAILABLE || this == TIMEOUT || this == NOT_LEADER || this == INTERNAL;
+    return this == UNAVAILABLE
+        || this == TIMEOUT
+        || this == NOT_LEADER
+        || this == INTERNAL
+        || this == FORGOTTEN;
   }
 
   @JsonValue

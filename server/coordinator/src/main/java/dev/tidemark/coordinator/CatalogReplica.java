@@ -154,6 +154,10 @@ final class CatalogReplica implements Replica {
     return catalog.tailBytes();
   }
 
+  synchronized long receipts() {
+    return catalog.receipts().size();
+  }
+
   synchronized long loggedBytes() {
     return catalog.loggedBytes();
   }

@@ -60,6 +60,7 @@ final class CoordinatorMetrics {
     gauge("snapshot_index", "The index of the last entry in its snapshot.", log::snapshotIndex);
     gauge("logged_bytes", "Small seals that are not yet in the store.", catalog::loggedBytes);
     gauge("tail_bytes", "Small writes that are in no segment yet.", catalog::tailBytes);
+    gauge("receipts", "The keys, fences and files that the catalog remembers.", catalog::receipts);
     gauge("queued_events", "Calls and messages that wait for the planner.", inbox::size);
     counter("snapshots_installed_total", "Snapshots from a leader.", log::snapshotsInstalled);
     counter("planner_starts_total", "Planners that this process has started.", planner::starts);

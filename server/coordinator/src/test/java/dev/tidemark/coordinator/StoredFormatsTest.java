@@ -19,6 +19,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.Receipt;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
@@ -30,6 +31,7 @@ import dev.tidemark.wire.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Opens the data directories and backups of earlier formats. Never change those samples: a change
@@ -142,6 +145,23 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
     assertThat(Format.unpack(Format.pack(replayed), CatalogImage.class))
         .usingRecursiveComparison()
         .isEqualTo(replayed);
+  }
+
+  @Test
+  void keepsEveryReceiptOfFormat4() throws IOException {
+    byte[] packed = Files.readAllBytes(SAMPLES.resolveSibling("format-4/backup/manifest"));
+    var catalog = new Catalog(Format.unpack(packed, Manifest.class).catalog());
+
+    var stored = new ArrayList<Receipt>();
+    for (JsonNode all : Format.unpack(packed, JsonNode.class).findValues("triples")) {
+      for (int at = 0; at < all.size(); at += 3) {
+        stored.add(
+            new Receipt(all.get(at).asLong(), all.get(at + 1).asLong(), all.get(at + 2).asLong()));
+      }
+    }
+    assertThat(stored)
+        .hasSizeGreaterThan(20)
+        .allSatisfy(each -> assertThat(catalog.receipts().find(each.key())).contains(each));
   }
 
   private static List<Object> rowsOf(CollectionState state) {

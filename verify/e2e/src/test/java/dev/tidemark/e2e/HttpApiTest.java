@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.local.LocalProcess;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,6 +92,26 @@ class HttpApiTest {
             """);
     assertThat(ids(answer)).isEqualTo("a c d e");
     assertThat(answer.at("/hits/0/row").toString()).isEqualTo("{\"rev\":2}");
+  }
+
+  @Test
+  void aNumberedKeyIsRememberedUntilItsWriterHasGoneOn() {
+    String rows = create("api-numbers") + "/rows";
+    BiFunction<Http, String, Http.Reply> write =
+        (node, numbers) ->
+            node.post(
+                rows, "{\"id\": \"x\"}", "Idempotency-Key", "tidemark-seq:w:" + numbers + ":u");
+    JsonNode second = write.apply(http, "1:0").ok();
+    JsonNode overtaken = write.apply(http, "0:0").ok();
+    assertThat(write.apply(http, "0:0").ok()).isEqualTo(overtaken).isNotEqualTo(second);
+
+    write.apply(http, "2:1").ok();
+
+    for (Http node : nodes) {
+      assertThat(write.apply(node, "0:0").json().at("/error/code").asString())
+          .isEqualTo("forgotten");
+      assertThat(write.apply(node, "1:0").ok()).isEqualTo(second);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.Batch;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -99,6 +100,20 @@ class TailTest {
     write(path, allAt(2));
 
     assertThat(revisions(http, path, write(path, row(2, 3)))).containsExactly(2, 2, 3);
+  }
+
+  @Test
+  void writesOfAClientAndThoseWithoutAKeyLeaveFewReceipts() {
+    String path = fill("numbered");
+    List<LocalProcess> member = cluster.processes(Role.COORDINATOR).subList(0, 1);
+    double before = Backlog.sum(member, "tidemark_coordinator_receipts");
+    try (var client = Clusters.client(cluster)) {
+      for (int rev = 0; rev < 100; rev++) {
+        write(path, row(0, rev));
+        client.write("numbered", new Batch().put("1", Map.of("rev", rev)));
+      }
+    }
+    assertThat(Backlog.sum(member, "tidemark_coordinator_receipts") - before).isLessThan(80);
   }
 
   private static String fill(String name) {

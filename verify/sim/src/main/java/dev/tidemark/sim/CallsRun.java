@@ -6,6 +6,7 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.KeySequence;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.sim.CommandCheck.Kind;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed of the way from client to node to worker to catalog. Clients with and without tokens
  * write, drop, create and change settings, while the nodes and workers on that way are paused for
- * longer than receipts are kept, and the network holds messages back and repeats them.
+ * longer than receipts are kept, and the network holds messages back and repeats them. Every other
+ * write has a numbered key.
  */
 final class CallsRun {
   private static final long MB = 1 << 20;
@@ -31,6 +33,7 @@ final class CallsRun {
   private final List<SimSealer> sealers = new ArrayList<>();
   private final List<SimRelay> relays = new ArrayList<>();
   private final Map<String, WriteToken> tokens = new HashMap<>();
+  private final KeySequence keys = new KeySequence(() -> 0);
   private final double withToken;
   private final boolean tails;
   private boolean healed;
@@ -98,7 +101,9 @@ final class CallsRun {
       List<Row> rows = sim.client.rows(IntStream.of(dice.between(0, 15)), bytes, dice.chance(0.2));
       long write = rows.getFirst().write();
       sim.history.offered(rows);
-      CommandCheck.Command command = sim.commands.beginWrite(name, write);
+      KeySequence.Ticket ticket = keys.begin();
+      String key = write % 2 == 0 ? ticket.key() : "write-" + write;
+      CommandCheck.Command command = sim.commands.beginWrite(name, write, key);
       new Errand<Call.Saved>(
               sim,
               relays,
@@ -109,6 +114,7 @@ final class CallsRun {
                 sim.history.acknowledged(write, saved.change());
                 tokens.put(name, node.latest());
               })
+          .atEnd(() -> keys.end(ticket, true))
           .start(patienceMs());
     }
   }

@@ -79,7 +79,11 @@ final class CommandCheck {
   }
 
   Command beginWrite(String collection, long write) {
-    var command = new Command("write-" + write, collection, Kind.WRITE, sim.nextId());
+    return beginWrite(collection, write, "write-" + write);
+  }
+
+  Command beginWrite(String collection, long write, String key) {
+    var command = new Command(key, collection, Kind.WRITE, sim.nextId());
     byWrite.put(write, command);
     return command;
   }

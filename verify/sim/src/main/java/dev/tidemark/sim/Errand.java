@@ -39,6 +39,7 @@ final class Errand<R> {
   private final Request<R> request;
   private final BiConsumer<SimRelay, R> answered;
   private final List<CommandCheck.Command> commands = new ArrayList<>();
+  private Runnable atEnd = () -> {};
   private boolean ended;
 
   Errand(
@@ -54,6 +55,12 @@ final class Errand<R> {
     this.commandOfAttempt = commandOfAttempt;
     this.request = request;
     this.answered = answered;
+  }
+
+  /** Has {@code task} run once the call is answered or given up. */
+  Errand<R> atEnd(Runnable task) {
+    atEnd = task;
+    return this;
   }
 
   void start(long patienceMs) {
@@ -127,5 +134,6 @@ final class Errand<R> {
   private void end() {
     ended = true;
     commands.forEach(sim.commands::end);
+    atEnd.run();
   }
 }

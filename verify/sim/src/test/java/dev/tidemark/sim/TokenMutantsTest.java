@@ -46,6 +46,11 @@ class TokenMutantsTest {
   }
 
   @Test
+  void withoutFloorsANumberedWriteOutlivesItsReceipt() throws Exception {
+    assertCaught(RULES, "catalog.receipts().mayHaveDropped(numbered)", "false", "saved twice");
+  }
+
+  @Test
   void withoutFencesACallThatWasGivenUpTakesEffect() throws Exception {
     assertCaught(RULES, "firstGood > token.revision()", "false", "after its fence");
   }

@@ -6,6 +6,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A call whose key has a receipt is a repeat. It is answered, and changes nothing. If the
  *       receipt is of another body or another collection, the call is refused.
- *   <li>One whose token's epoch has closed is refused, since its receipt may be gone.
+ *   <li>One whose token's epoch has closed is refused, since its receipt may be gone. So is a write
+ *       below its {@link WriterWindows writer's floor}.
  *   <li>One whose subject has changed since its token, or whose key has been {@link Fences fenced}
  *       since, is refused. So is every other attempt with that token from now on, and none has a
  *       receipt, so its sender may take a fresh token, but see {@link Predecessors}.
@@ -58,8 +60,7 @@ public final class CallRules {
     if (missing && call.call() instanceof Call.About && !(call.call() instanceof Call.Drop)) {
       return false;
     }
-    Optional<Receipts.Receipt> receipt =
-        catalog.receipts().find(key(catalog, call)).or(() -> ofFormat3(catalog, call));
+    Optional<Receipt> receipt = catalog.receipts().find(key(catalog, call));
     if (call.call() instanceof Call.Switch it
         && bodyIn(catalog, idOf(catalog, it), call)
             .filter(stamp -> !Predecessors.isOfBody(stamp, call.digest()))
@@ -83,15 +84,6 @@ public final class CallRules {
     return false;
   }
 
-  /** Formats 1 to 3 kept all collections' keys together, so only the digest shows whose it is. */
-  private static Optional<Receipts.Receipt> ofFormat3(Catalog catalog, Call.Guarded<?> call) {
-    return catalog
-        .receipts()
-        .find(Receipts.key(0, "call " + call.key()))
-        .filter(it -> !(call.call() instanceof Call.Switch))
-        .filter(it -> it.change() == 0 || it.change() == digest(catalog, call));
-  }
-
   /** The second receipt of a switch, whose first has its change in place of its digest. */
   public static CatalogRecord.Called body(Catalog catalog, Call.Guarded<?> call) {
     return new CatalogRecord.Called(
@@ -103,7 +95,7 @@ public final class CallRules {
 
   private static Optional<Long> bodyIn(Catalog catalog, long id, Call.Guarded<?> call) {
     return call.call() instanceof Call.Switch
-        ? catalog.receipts().find(bodyKey(id, call)).map(Receipts.Receipt::change)
+        ? catalog.receipts().find(bodyKey(id, call)).map(Receipt::change)
         : Optional.empty();
   }
 
@@ -112,8 +104,7 @@ public final class CallRules {
     return Receipts.key(id, "body for " + path + " " + call.key());
   }
 
-  private static void requireSameCall(
-      Catalog catalog, Call.Guarded<?> call, Receipts.Receipt receipt) {
+  private static void requireSameCall(Catalog catalog, Call.Guarded<?> call, Receipt receipt) {
     // Formats 1 and 2 kept no digest, and a switch has its subject in its key.
     if (!(call.call() instanceof Call.Switch)
         && receipt.change() != 0
@@ -271,24 +262,31 @@ public final class CallRules {
   /** The change that saved a write, if one did. If not, it throws unless the write may be saved. */
   public static Optional<Call.Saved> earlier(
       Catalog catalog, CollectionSpec spec, Call.Write write) {
-    Receipts.Receipt receipt = ofChange(catalog, spec, key(spec.id(), write));
+    Receipt receipt = ofChange(catalog, spec, key(spec.id(), write));
     if (receipt == null) {
+      requireAwaited(catalog, write);
       if (write.token() != null) {
         check(catalog, spec.name(), write, write.token());
-        catalog.receipts().requireRoom(DraftName.owner(spec.name()));
+        catalog.receipts().requireRoom(spec.name());
       }
       if (write.source() != null) {
         Sources.check(catalog.collection(spec.name()).orElseThrow().sources(), write.source());
       }
       return Optional.empty();
     }
-    // Format 1 kept the digest of a write in a shared seal in the name of a second receipt.
-    long shared = Receipts.key(spec.id(), "share " + write.digest() + " " + write.key());
-    if (!Predecessors.isOfBody(receipt.digest(), write.digest())
-        && catalog.receipts().find(shared).isEmpty()) {
+    if (!Predecessors.isOfBody(receipt.digest(), write.digest())) {
       throw conflict(ANOTHER_BODY, receipt.change());
     }
     return Optional.of(new Call.Saved(receipt.change(), true));
+  }
+
+  private static void requireAwaited(Catalog catalog, Call.Write write) {
+    NumberedKey numbered = NumberedKey.parse(write.key());
+    if (numbered != null && catalog.receipts().mayHaveDropped(numbered)) {
+      throw new TidemarkException(
+          ErrorCode.FORGOTTEN,
+          "a later write of this writer has said that this one was over, so the cluster no longer knows whether it was saved; was the writer's process cloned?");
+    }
   }
 
   /**
@@ -308,7 +306,7 @@ public final class CallRules {
       return any;
     }
     for (long file : fileKeys(call)) {
-      Receipts.Receipt receipt = ofChange(catalog, spec, file);
+      Receipt receipt = ofChange(catalog, spec, file);
       if (receipt != null && writes.isEmpty()) {
         return Optional.of(new Call.Saved(receipt.change(), true));
       } else if (receipt != null) {
@@ -335,8 +333,7 @@ public final class CallRules {
    * A backup may have the receipt of a change that its copy of the collection lacks. A repeat must
    * then save it again, and not be told that it has been ({@code BackupTest}).
    */
-  private static Receipts.@Nullable Receipt ofChange(
-      Catalog catalog, CollectionSpec spec, long key) {
+  private static @Nullable Receipt ofChange(Catalog catalog, CollectionSpec spec, long key) {
     return catalog.receipts().find(key).filter(it -> !spec.hasLost(it.change())).orElse(null);
   }
 
@@ -354,9 +351,7 @@ public final class CallRules {
   /** The record that saves a change for which there was nothing {@link #earlier}. */
   public static CatalogRecord.Saved saved(CollectionSpec spec, Call.Submit call) {
     List<CatalogRecord.Write> writes =
-        call.writes().stream()
-            .map(write -> new CatalogRecord.Write(key(spec.id(), write), stamp(write)))
-            .toList();
+        call.writes().stream().map(write -> recorded(spec, write)).toList();
     return new CatalogRecord.Saved(
         spec.name(),
         call.change(),
@@ -375,8 +370,13 @@ public final class CallRules {
         spec.name(),
         call.lines(),
         patchCharge,
-        new CatalogRecord.Write(key(spec.id(), write), stamp(write)),
+        recorded(spec, write),
         write.source() == null ? Map.of() : Sources.of(List.of(write)));
+  }
+
+  private static CatalogRecord.Write recorded(CollectionSpec spec, Call.Write write) {
+    return new CatalogRecord.Write(
+        key(spec.id(), write), stamp(write), NumberedKey.parse(write.key()));
   }
 
   private static long key(long collectionId, Call.Write write) {
@@ -426,7 +426,7 @@ public final class CallRules {
           collection,
           token,
           write.digest(),
-          id -> catalog.receipts().find(key(id, write)).map(Receipts.Receipt::digest),
+          id -> catalog.receipts().find(key(id, write)).map(Receipt::digest),
           why);
     }
   }

@@ -146,7 +146,7 @@ public final class Catalog {
         revisions.forgetBefore(uploadFloor());
       }
       case CatalogRecord.Called(long key, List<String> subjects, long change, long family) -> {
-        receipts.put(key, new Receipts.Receipt(family, change));
+        receipts.put(new Receipt(key, family, change));
         revisions.mark(subjects, uploadEpoch, floor);
       }
       case CatalogRecord.NodeSet(Registration node) ->
@@ -313,21 +313,17 @@ public final class Catalog {
   }
 
   private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
-    var receipt = new Receipts.Receipt(saved.digest(), edit.save(saved.change(), saved.external()));
+    long change = edit.save(saved.change(), saved.external());
     edit.reach(saved.sources());
-    receipts.charge(
-        DraftName.owner(saved.collection()), saved.keys().size() + saved.writes().size());
-    saved.keys().forEach(key -> receipts.put(key, receipt));
-    for (CatalogRecord.Write write : saved.writes()) {
-      receipts.put(write.key(), new Receipts.Receipt(write.digest(), receipt.change()));
-    }
+    receipts.charge(saved.collection(), saved.keys().size());
+    saved.keys().forEach(key -> receipts.put(new Receipt(key, saved.digest(), change)));
+    saved.writes().forEach(write -> receipts.put(saved.collection(), write, change));
   }
 
   private void append(CollectionEdit edit, CatalogRecord.Appended record) {
     long change = edit.append(record, age());
     edit.reach(record.sources());
-    receipts.charge(DraftName.owner(record.collection()), 1);
-    receipts.put(record.write().key(), new Receipts.Receipt(record.write().digest(), change));
+    receipts.put(record.collection(), record.write(), change);
   }
 
   private void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {

@@ -29,7 +29,7 @@ public record CatalogImage(
     long revision,
     List<Registration> nodes,
     List<CollectionState> collections,
-    List<Receipts.Packed> receipts,
+    Receipts.Image receipts,
     CellDirectory.@Nullable Image directory,
     Revisions.@Nullable Image revisions,
     long skippedEpochs,
@@ -41,7 +41,7 @@ public record CatalogImage(
   }
 
   /** What a backup keeps: no nodes, no revisions, and these collections and receipts. */
-  public CatalogImage cut(List<CollectionState> kept, List<Receipts.Packed> keptReceipts) {
+  public CatalogImage cut(List<CollectionState> kept, Receipts.Image keptReceipts) {
     return new CatalogImage(
         position,
         term,
@@ -102,7 +102,7 @@ public record CatalogImage(
           0,
           List.of(),
           List.of(),
-          List.of(),
+          Receipts.Image.EMPTY,
           null,
           null,
           0,

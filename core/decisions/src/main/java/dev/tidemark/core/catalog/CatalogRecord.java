@@ -6,6 +6,7 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
 import java.util.List;
@@ -168,7 +169,7 @@ public sealed interface CatalogRecord {
   record TailMeasured(String collection, Tail.Measure measure) implements OfTail {}
 
   /** One of the writes that a change saves. */
-  record Write(long key, long digest) {}
+  record Write(long key, long digest, @Nullable NumberedKey numbered) {}
 
   /**
    * Puts the outputs of the opaque compaction that has just been saved in the place of its inputs:

@@ -68,7 +68,7 @@ public final class Fences {
   }
 
   private static long firstGood(Catalog catalog, String collection, String key) {
-    return catalog.receipts().find(key(collection, key)).map(Receipts.Receipt::change).orElse(0L);
+    return catalog.receipts().find(key(collection, key)).map(Receipt::change).orElse(0L);
   }
 
   private static long key(String collection, String key) {

@@ -14,7 +14,7 @@ import java.util.function.LongFunction;
  * repeated it knows better. See {@code CallRulesTest} and {@code LateWritesTest}.
  */
 final class Predecessors {
-  /** A receipt keeps this much of a body's digest, and has the rest for the request's passage. */
+  /** A stamp has this much of a body's digest, and the rest for the request's passage. */
   private static final int BODY_BITS = 40;
 
   private Predecessors() {}
@@ -25,7 +25,11 @@ final class Predecessors {
   }
 
   static boolean isOfBody(long stamp, long digest) {
-    return Long.numberOfTrailingZeros(stamp ^ digest) >= BODY_BITS;
+    return Long.numberOfTrailingZeros(difference(stamp, digest)) >= BODY_BITS;
+  }
+
+  private static long difference(long stamp, long other) {
+    return (stamp ^ other) & Receipt.DIGEST_MASK;
   }
 
   /**
@@ -55,7 +59,8 @@ final class Predecessors {
             .filter(stamp -> isOfBody(stamp, digest))
             .toList();
     String why = "the call may have taken effect in an earlier collection named " + collection;
-    if (token.passage() != 0 && stamps.contains(stamp(digest, token))) {
+    if (token.passage() != 0
+        && stamps.stream().anyMatch(it -> difference(it, stamp(digest, token)) == 0)) {
       // A node or a worker has repeated it, which its client cannot know.
       return new TidemarkException(ErrorCode.UNAVAILABLE, why);
     }

@@ -1,72 +1,58 @@
 package dev.tidemark.core.catalog;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Some receipts, in a hash table without objects. A busy minute has a million, and as objects they
- * kept the collector busy on every coordinator.
- */
+/** Receipts that stay for {@link Receipts#KEPT_EPOCHS} more epochs, in {@link ReceiptBucket}s. */
 final class ReceiptTable {
-  /** A (key, digest, change + 1) triple for each slot. A free one is all zeros. */
-  private long[] slots = new long[3 * 4];
+  private final @Nullable ReceiptBucket[] buckets = new ReceiptBucket[ReceiptBucket.COUNT];
+  private long size;
 
-  private int count;
-
-  Receipts.@Nullable Receipt get(long key) {
-    int at = slotOf(key);
-    return slots[at + 2] == 0 ? null : new Receipts.Receipt(slots[at + 1], slots[at + 2] - 1);
-  }
-
-  int size() {
-    return count;
-  }
-
-  void put(long key, Receipts.Receipt receipt) {
-    if (4L * (count + 1) > slots.length) {
-      grow();
+  ReceiptTable(List<ReceiptBucket.Image> image) {
+    for (ReceiptBucket.Image each : image) {
+      var bucket = new ReceiptBucket(each);
+      buckets[each.number()] = bucket;
+      size += bucket.size();
     }
-    int at = slotOf(key);
-    count += slots[at + 2] == 0 ? 1 : 0;
-    slots[at] = key;
-    slots[at + 1] = receipt.digest();
-    slots[at + 2] = receipt.change() + 1;
   }
 
-  /** Its (key, digest, change) triples, in order of key. */
-  long[] sorted() {
-    long[] keys = new long[count];
-    for (int at = 0, taken = 0; at < slots.length; at += 3) {
-      if (slots[at + 2] != 0) {
-        keys[taken++] = slots[at];
+  List<ReceiptBucket.Image> image() {
+    return Arrays.stream(buckets).filter(Objects::nonNull).map(ReceiptBucket::image).toList();
+  }
+
+  @Nullable Receipt find(long key) {
+    ReceiptBucket bucket = buckets[ReceiptBucket.numberOf(key)];
+    return bucket == null ? null : bucket.find(key);
+  }
+
+  void put(Receipt receipt) {
+    int number = ReceiptBucket.numberOf(receipt.key());
+    ReceiptBucket bucket = buckets[number];
+    if (bucket == null) {
+      bucket = new ReceiptBucket(number);
+      buckets[number] = bucket;
+    }
+    bucket.put(receipt, 0);
+    size++;
+  }
+
+  void startEpoch() {
+    size = 0;
+    for (int number = 0; number < buckets.length; number++) {
+      ReceiptBucket bucket = buckets[number];
+      if (bucket != null) {
+        bucket.startEpoch();
+        long left = bucket.size();
+        buckets[number] = left == 0 ? null : bucket;
+        size += left;
       }
     }
-    Arrays.sort(keys);
-    long[] triples = new long[3 * count];
-    for (int i = 0; i < count; i++) {
-      System.arraycopy(slots, slotOf(keys[i]), triples, 3 * i, 3);
-      triples[3 * i + 2]--;
-    }
-    return triples;
   }
 
-  /** Where the key is, or would go. Keys are hashes already. */
-  private int slotOf(long key) {
-    int mask = slots.length / 3 - 1;
-    int slot = (int) key & mask;
-    while (slots[3 * slot + 2] != 0 && slots[3 * slot] != key) {
-      slot = (slot + 1) & mask;
-    }
-    return 3 * slot;
-  }
-
-  private void grow() {
-    long[] old = slots;
-    slots = new long[2 * old.length];
-    for (int at = 0; at < old.length; at += 3) {
-      if (old[at + 2] != 0) {
-        System.arraycopy(old, at, slots, slotOf(old[at]), 3);
-      }
-    }
+  /** A key that was put twice may count twice. */
+  long size() {
+    return size;
   }
 }

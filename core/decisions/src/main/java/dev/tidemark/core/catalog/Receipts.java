@@ -1,29 +1,24 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which change each recent key saved, so that a retry is the same change. Receipts are
- * kept by upload epoch, and a finished epoch's are packed into one sorted array that snapshots
- * share.
+ * Remembers which change each recent key saved, so that a retry is the same change. Most receipts
+ * stay in the {@link ReceiptTable} until they expire. Those of numbered writes pass through {@link
+ * WriterWindows}, and few get any further.
  */
 public final class Receipts {
   /**
@@ -32,86 +27,61 @@ public final class Receipts {
    */
   public static final int KEPT_EPOCHS = 2 * Catalog.OPEN_EPOCHS;
 
-  /** Enough for 10,000 writes a second by default. Past this many, each collection has a share. */
-  static final int AMPLE = 12_000_000;
+  /** Past the limit, an epoch has room for one part in so many of it. All add a third, at most. */
+  static final int CROWDED_EPOCHS_SHARE = 3 * (KEPT_EPOCHS + 1);
 
-  /** That of a call other than a write has its {@link #family} as {@code digest}. */
-  public record Receipt(long digest, long change) {}
+  /** All receipts as an immutable value. */
+  public record Image(List<ReceiptBucket.Image> table, List<WriterWindows.Image> windows) {
+    public static final Image EMPTY = new Image(List.of(), List.of());
 
-  /** One epoch's receipts as (key, digest, change) triples in order of key. Never modified. */
-  @SuppressWarnings("ArrayRecordComponent") // Millions of receipts cannot each be an object.
-  public record Packed(long[] triples) {
-    /** Keys are hashes, so a key's value says about where it lies. A few looks then find it. */
-    @Nullable Receipt find(long key) {
-      int low = 0;
-      int high = triples.length / 3 - 1;
-      while (low <= high && triples[3 * low] <= key && key <= triples[3 * high]) {
-        double span = (double) triples[3 * high] - (double) triples[3 * low];
-        double share = span > 0 ? ((double) key - (double) triples[3 * low]) / span : 0;
-        int guess = low + (int) (share * (high - low));
-        long found = triples[3 * guess];
-        if (found == key) {
-          return new Receipt(triples[3 * guess + 1], triples[3 * guess + 2]);
-        } else if (found < key) {
-          low = guess + 1;
-        } else {
-          high = guess - 1;
+    /** Formats 1 to 4 have each epoch's receipts as (key, digest, change), oldest epoch first. */
+    @SuppressWarnings("ArrayRecordComponent") // It is only read.
+    record OlderEpoch(long[] triples) {}
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Image upgraded(List<OlderEpoch> epochs) {
+      var receipts = new Receipts(EMPTY);
+      for (OlderEpoch epoch : epochs) {
+        receipts.startEpoch();
+        long[] triples = epoch.triples();
+        for (int at = 0; at < triples.length; at += 3) {
+          receipts.put(new Receipt(triples[at], triples[at + 1], triples[at + 2]));
         }
       }
-      return null;
+      return receipts.image();
     }
 
-    /** Those that pass a test of their key and digest. */
-    public Packed where(BiPredicate<Long, Long> test) {
-      return new Packed(
-          IntStream.iterate(0, at -> at < triples.length, at -> at + 3)
-              .filter(at -> test.test(triples[at], triples[at + 1]))
-              .boxed()
-              .flatMapToLong(at -> Arrays.stream(triples, at, at + 3))
-              .toArray());
+    /** Those in the table, which has the receipts of all calls other than writes. */
+    public Stream<Receipt> inTable() {
+      return table.stream().flatMap(bucket -> new ReceiptBucket(bucket).all());
     }
 
-    public LongStream keys() {
-      return IntStream.range(0, triples.length / 3).mapToLong(at -> triples[3 * at]);
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Packed packed && Arrays.equals(triples, packed.triples);
-    }
-
-    @Override
-    public int hashCode() {
-      return Arrays.hashCode(triples);
-    }
-
-    @Override
-    public String toString() {
-      return triples.length / 3 + " receipts";
+    /** Leaves some out of the table. */
+    public Image without(Predicate<Receipt> unwanted) {
+      return new Image(
+          table.stream().map(it -> new ReceiptBucket(it).without(unwanted).image()).toList(),
+          windows);
     }
   }
 
-  private final Deque<Packed> finished;
-  private EpochReceipts open = new EpochReceipts();
+  private final ReceiptTable table;
+  private final WriterWindows windows;
 
-  /** The epoch that ended last, until later receipts have each paid for a step of its packing. */
-  private EpochReceipts.@Nullable Packing closing;
+  // Only a planner sets a limit and refuses calls. No image has these three.
+  private long limit = Long.MAX_VALUE;
 
-  private long ofEarlierEpochs;
-
-  /** What each collection has added in this epoch past {@link #AMPLE}. No image has it. */
+  /** What each collection has added in this epoch past the limit. */
   private final Map<String, Long> charged = new HashMap<>();
 
   private long chargedInAll;
 
-  /** Restores an {@link #image}, whose last element is the epoch in progress. */
-  Receipts(List<Packed> image) {
-    finished = new ArrayDeque<>(image);
-    long[] triples = finished.isEmpty() ? new long[0] : finished.removeLast().triples();
-    ofEarlierEpochs = countFinished();
-    for (int at = 0; at < triples.length; at += 3) {
-      put(triples[at], new Receipt(triples[at + 1], triples[at + 2]));
-    }
+  Receipts(Image image) {
+    table = new ReceiptTable(image.table());
+    windows = new WriterWindows(table, image.windows());
+  }
+
+  Image image() {
+    return new Image(table.image(), windows.image());
   }
 
   /**
@@ -124,77 +94,66 @@ public final class Receipts {
 
   /** Stands for a collection and its drafts. */
   public static long family(String name) {
-    return key(0, "family " + DraftName.owner(name));
+    return key(0, "family " + DraftName.owner(name)) & Receipt.DIGEST_MASK;
   }
 
   public Optional<Receipt> find(long key) {
-    Receipt receipt = open.get(key);
-    if (receipt == null && closing != null) {
-      receipt = closing.source().get(key);
-    }
-    for (Iterator<Packed> older = finished.descendingIterator();
-        receipt == null && older.hasNext(); ) {
-      receipt = older.next().find(key);
-    }
-    return Optional.ofNullable(receipt);
+    Receipt waiting = windows.find(key);
+    return Optional.ofNullable(waiting != null ? waiting : table.find(key));
   }
 
-  private boolean isCrowded() {
-    return ofEarlierEpochs + open.size() >= AMPLE;
+  public long size() {
+    return table.size() + windows.size();
   }
 
-  /** Counts receipts that a collection, with its drafts, is about to add. */
-  void charge(String collection, int count) {
-    if (isCrowded()) {
-      charged.merge(collection, (long) count, Long::sum);
-      chargedInAll += count;
-    }
+  /** Whether the write may have been saved although it has no receipt. */
+  boolean mayHaveDropped(NumberedKey write) {
+    return write.number() < windows.floorOf(write.writer());
   }
 
-  /**
-   * Past {@link #AMPLE} the collections share a fixed room in each epoch, which bounds the heap at
-   * twice that. Whoever floods it is refused while as much is left for the others.
-   */
-  void requireRoom(String collection) {
-    if (!Shares.allows(charged.getOrDefault(collection, 0L), chargedInAll, AMPLE / KEPT_EPOCHS)) {
-      throw new TidemarkException(
-          ErrorCode.BACKLOG,
-          "the catalog remembers too many of this collection's recent writes and fences; send fewer, larger ones");
-    }
+  void put(Receipt receipt) {
+    table.put(receipt);
   }
 
-  void put(long key, Receipt receipt) {
-    open.put(key, receipt);
-    if (closing != null && !closing.step()) {
-      close();
+  /** Also charges the collection for it, less the receipts that it lets go. */
+  void put(String collection, CatalogRecord.Write write, long change) {
+    long before = size();
+    var receipt = new Receipt(write.key(), write.digest(), change);
+    if (write.numbered() == null) {
+      table.put(receipt);
+    } else {
+      windows.put(write.numbered(), receipt);
     }
-  }
-
-  private void close() {
-    if (closing != null) {
-      finished.addLast(closing.finish());
-      closing = null;
-    }
+    charge(collection, size() - before);
   }
 
   void startEpoch() {
-    close();
-    closing = open.new Packing();
-    open = new EpochReceipts();
-    while (finished.size() >= KEPT_EPOCHS) {
-      finished.removeFirst();
-    }
-    ofEarlierEpochs = countFinished() + closing.source().size();
+    windows.moveAll();
+    table.startEpoch();
     charged.clear();
     chargedInAll = 0;
   }
 
-  private long countFinished() {
-    return finished.stream().mapToLong(epoch -> epoch.triples().length / 3).sum();
+  /** Past this many receipts, each collection has only a share of further ones. */
+  public void limitTo(long receipts) {
+    limit = receipts;
   }
 
-  List<Packed> image() {
-    close();
-    return Stream.concat(finished.stream(), Stream.of(open.new Packing().finish())).toList();
+  /** Counts receipts that a collection or one of its drafts adds. */
+  void charge(String collection, long count) {
+    if (size() >= limit) {
+      charged.merge(DraftName.owner(collection), count, Long::sum);
+      chargedInAll += count;
+    }
+  }
+
+  /** Whoever floods a crowded epoch is refused while as much is left for the others. */
+  void requireRoom(String collection) {
+    long own = charged.getOrDefault(DraftName.owner(collection), 0L);
+    if (!Shares.allows(own, chargedInAll, limit / CROWDED_EPOCHS_SHARE)) {
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "the catalog remembers too many of this collection's recent idempotency keys and fences; send fewer, larger writes, or give the coordinators a larger heap");
+    }
   }
 }

@@ -112,8 +112,7 @@ class CatalogTest {
     var seal = new Change.Seal(List.of(content("0")));
     catalog.replay(new CatalogRecord.Saved("shop", seal, List.of(77L), 5, List.of()));
     for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
-      assertThat(new Catalog(catalog.image()).receipts().find(77))
-          .contains(new Receipts.Receipt(5, 1));
+      assertThat(new Catalog(catalog.image()).receipts().find(77)).contains(new Receipt(77, 5, 1));
       ChangeRules.check(catalog, state(), seal);
       catalog.replay(new CatalogRecord.EpochStarted());
     }

@@ -8,20 +8,20 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** However one tenant fills the catalog with receipts, the others go on writing and fencing. */
 class ReceiptSharesTest {
-  private static final int PER_EPOCH = Receipts.AMPLE / Receipts.KEPT_EPOCHS;
+  private static final int PER_EPOCH = 10_000;
 
   private final Catalog catalog = crowded();
 
@@ -45,6 +45,22 @@ class ReceiptSharesTest {
           List<Long> keys = keys(round).stream().map(key -> Receipts.key(1, key)).toList();
           catalog.replay(new CatalogRecord.Saved("mine", seal, keys, 0, null));
         });
+  }
+
+  @Test
+  void butNotByNumberedWrites() {
+    for (int number = 0; number < 2 * PER_EPOCH; number++) {
+      var write = new CatalogRecord.Write(number, 0, new NumberedKey("w", number, number));
+      catalog.receipts().put("mine", write, number);
+    }
+    assertThat(admit("mine")).isEmpty();
+  }
+
+  @Test
+  void belowTheLimitNobodyIsRefused() {
+    catalog.receipts().limitTo(catalog.receipts().size() + 3 * PER_EPOCH);
+    IntStream.range(0, 2 * PER_EPOCH / 1_000).forEach(round -> fence("mine", round));
+    assertThat(admit("mine")).isEmpty();
   }
 
   private void assertOnlyItIsRefused(IntConsumer thousandReceipts) {
@@ -72,10 +88,10 @@ class ReceiptSharesTest {
   }
 
   private static Catalog crowded() {
-    var epoch = new Receipts.Packed(new long[3 * PER_EPOCH]);
-    var receipts = new ArrayList<>(Collections.nCopies(Receipts.KEPT_EPOCHS, epoch));
-    receipts.add(new Receipts.Packed(new long[0]));
-    var catalog = new Catalog(CatalogImage.EMPTY.cut(List.of(), receipts));
+    var catalog = new Catalog();
+    int limit = PER_EPOCH * Receipts.CROWDED_EPOCHS_SHARE;
+    catalog.receipts().limitTo(limit);
+    new Random(1).longs(limit).forEach(key -> catalog.receipts().put(new Receipt(key, 0, 0)));
     for (String name : List.of("mine", "shop")) {
       catalog.replay(
           new CatalogRecord.Created(new CollectionSpec(name, 0, 1, 1, List.of(), Map.of())));

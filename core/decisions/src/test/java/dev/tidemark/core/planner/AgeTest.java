@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
@@ -37,7 +38,7 @@ class AgeTest implements Planner.Io {
                 BASE,
                 List.of(),
                 List.of(),
-                List.of(),
+                Receipts.Image.EMPTY,
                 null,
                 null,
                 skippedEpochs,

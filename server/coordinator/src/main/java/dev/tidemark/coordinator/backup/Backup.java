@@ -108,9 +108,11 @@ public final class Backup {
           left.stream().filter(family -> missing(family).isEmpty()).toList();
       whole.forEach(family -> copied.put(idOf(family), family));
       Set<Long> names = namesOf(whole);
-      for (Receipts.Packed epoch : image.receipts()) {
-        epoch.where((_, family) -> names.contains(family)).keys().forEach(calls::add);
-      }
+      image
+          .receipts()
+          .inTable()
+          .filter(it -> names.contains(it.digest()))
+          .forEach(it -> calls.add(it.key()));
       if (whole.size() == left.size()) {
         return withCopies(image, all);
       }
@@ -125,9 +127,7 @@ public final class Backup {
         all.stream()
             .flatMap(family -> Objects.requireNonNull(copied.get(idOf(family))).stream())
             .toList(),
-        last.receipts().stream()
-            .map(it -> it.where((key, family) -> !names.contains(family) || calls.contains(key)))
-            .toList());
+        last.receipts().without(it -> names.contains(it.digest()) && !calls.contains(it.key())));
   }
 
   private static long idOf(List<CollectionState> family) {

@@ -27,6 +27,7 @@ import dev.tidemark.api.VersionListing;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.write.Arrival;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
@@ -58,6 +59,7 @@ final class Endpoints {
   private final Metrics metrics;
   private final Overview overview;
   private final FilteredDeletes deletes;
+  private final KeylessWrites keys = new KeylessWrites();
 
   Endpoints(HttpService service, Metrics metrics) {
     this.service = service;
@@ -194,19 +196,21 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> write(Request request) {
-    return saved(
-        request,
-        new RevisedDeletes(service)
-            .write(
-                request.collection(),
-                new Lines(
-                    request.body(),
-                    null,
-                    request.source(),
-                    null,
-                    request.ageMicros(),
-                    request.origin().ahead()),
-                request.writeArrival()));
+    return saved(request, keys.withArrival(request, arrival -> write(request, arrival)));
+  }
+
+  private CompletableFuture<Long> write(Request request, Arrival arrival) {
+    return new RevisedDeletes(service)
+        .write(
+            request.collection(),
+            new Lines(
+                request.body(),
+                null,
+                request.source(),
+                null,
+                request.ageMicros(),
+                request.origin().ahead()),
+            arrival);
   }
 
   private CompletableFuture<Reply> submit(Request request) {

@@ -93,8 +93,17 @@ record Request(
     return arrival(key, 0);
   }
 
+  /** For a write that came without a key, with one that this node has made. */
+  Arrival arrivalWithOwnKey(String key) {
+    return arrival(key, 0, true);
+  }
+
   /** The node itself may send a call twice, so each needs a key. */
   private Arrival arrival(@Nullable String key, long digest) {
+    return arrival(key != null ? key : UUID.randomUUID().toString(), digest, key == null);
+  }
+
+  private Arrival arrival(String key, long digest, boolean keyIsPrivate) {
     WriteToken token = writeToken();
     if (token != null && !headers.contains(Headers.IDEMPOTENCY_KEY)) {
       throw Checks.bad(
@@ -102,13 +111,13 @@ record Request(
     }
     return new Arrival(
         ThreadLocalRandom.current().nextLong() | 1,
-        key != null ? key : UUID.randomUUID().toString(),
+        key,
         digest,
         token,
         origin.connectedMs(),
         origin.readMs(),
         origin.caller(),
-        key == null);
+        keyIsPrivate);
   }
 
   @Nullable String idempotencyKey() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one value in the layout that {@link RecordCodec} describes. */
 final class RecordWriter {
-  private static final int MANY_HASHES = 10_000;
+  private static final int MANY_HASHES = 100;
 
   private final OutputStream sink;
   private final CodedOutputStream out;

@@ -15,6 +15,8 @@ public record PlannerSettings(
   /** Every snapshot has the tails, and a node may have all of them on its heap too. */
   private static final long MAX_TAIL_BYTES = 1L << 30;
 
+  private static final long MIN_RECEIPTS = 1 << 20;
+
   public static final PlannerSettings DEFAULTS = new PlannerSettings(30_000, 60_000, 512L << 20);
 
   /** With the checkpoints that a heap of 2 GiB has room for. */
@@ -25,6 +27,14 @@ public record PlannerSettings(
   /** An eighth, since a restore has several encoded copies on the heap beside the catalog. */
   public static long checkpointsIn(long heapBytes) {
     return heapBytes / 8;
+  }
+
+  /**
+   * How many receipts a coordinator keeps freely: one for each 64 bytes of heap, which is 27% of
+   * it.
+   */
+  public long receipts() {
+    return Math.max(checkpointBytes / 8, MIN_RECEIPTS);
   }
 
   /** How much of a coordinator's heap all tails may take. */

@@ -31,6 +31,7 @@ public final class PlannerState {
     this.catalog = catalog;
     this.settings = settings;
     this.output = output;
+    catalog.receipts().limitTo(settings.receipts());
     garbage = new Garbage(advisers);
     uploads = new Uploads(catalog);
     catalog.nodes().forEach(node -> nodes.put(node.info().id(), new NodeState(node, nodesKnown++)));

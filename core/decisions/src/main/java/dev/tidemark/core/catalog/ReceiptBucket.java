@@ -1,0 +1,195 @@
+package dev.tidemark.core.catalog;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receipts whose keys end in the same ten bits: a short buffer of the newest, and a {@link
+ * ReceiptRun} for each epoch, into which a full buffer is merged. No step touches more than one
+ * bucket's receipts, so none holds the planner up.
+ *
+ * <p>A receipt's <i>age</i> is how many epochs have begun since it was put. Of two with one key,
+ * the newer counts.
+ */
+public final class ReceiptBucket {
+  static final int NUMBER_BITS = 10;
+  static final int COUNT = 1 << NUMBER_BITS;
+
+  /** Each look-up scans the buffer, and each merge rewrites a run. This balances the two. */
+  private static final int BUFFERED = 256;
+
+  /** A buffered receipt's values are its digest, its change and its age. */
+  private static final int VALUES = 3;
+
+  /**
+   * A bucket as an immutable value.
+   *
+   * @param runs by age
+   * @param keys those in the buffer, oldest first
+   */
+  @SuppressWarnings("ArrayRecordComponent") // As objects, they would outlive young collections.
+  public record Image(int number, List<ReceiptRun> runs, long[] keys, long[] values) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Image image
+          && runs.equals(image.runs)
+          && number == image.number
+          && Arrays.equals(keys, image.keys)
+          && Arrays.equals(values, image.values);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(keys);
+    }
+  }
+
+  private static final Comparator<Receipt> BY_KEY =
+      (a, b) -> Long.compareUnsigned(a.key(), b.key());
+
+  private final int number;
+  private final List<ReceiptRun> runs;
+  private long[] keys;
+  private long[] values;
+  private int buffered;
+
+  ReceiptBucket(int number) {
+    this(new Image(number, List.of(), new long[0], new long[0]));
+  }
+
+  ReceiptBucket(Image image) {
+    number = image.number();
+    runs = new ArrayList<>(image.runs());
+    keys = image.keys().clone();
+    values = image.values().clone();
+    buffered = keys.length;
+  }
+
+  static int numberOf(long key) {
+    return (int) key & (COUNT - 1);
+  }
+
+  Image image() {
+    return new Image(
+        number,
+        List.copyOf(runs),
+        Arrays.copyOf(keys, buffered),
+        Arrays.copyOf(values, VALUES * buffered));
+  }
+
+  @Nullable Receipt find(long key) {
+    for (int index = buffered - 1; index >= 0; index--) {
+      if (keys[index] == key) {
+        return receiptAt(index);
+      }
+    }
+    for (ReceiptRun run : runs) {
+      Receipt receipt = run.find(key);
+      if (receipt != null) {
+        return receipt;
+      }
+    }
+    return null;
+  }
+
+  /** No receipt that was put earlier may be younger. */
+  void put(Receipt receipt, int age) {
+    if (buffered == keys.length) {
+      keys = Arrays.copyOf(keys, Math.min(2 * buffered + 1, BUFFERED));
+      values = Arrays.copyOf(values, VALUES * keys.length);
+    }
+    keys[buffered] = receipt.key();
+    values[VALUES * buffered] = receipt.digest();
+    values[VALUES * buffered + 1] = receipt.change();
+    values[VALUES * buffered + 2] = age;
+    if (++buffered == BUFFERED) {
+      mergeBuffer();
+    }
+  }
+
+  private void mergeBuffer() {
+    var ofOneAge = new ArrayList<Receipt>(buffered);
+    for (int index = 0; index < buffered; index++) {
+      ofOneAge.add(receiptAt(index));
+      if (index == buffered - 1 || ageAt(index + 1) != ageAt(index)) {
+        merge(ofOneAge, ageAt(index));
+        ofOneAge.clear();
+      }
+    }
+    buffered = 0;
+  }
+
+  private void merge(List<Receipt> newer, int age) {
+    while (runs.size() <= age) {
+      runs.add(ReceiptRun.EMPTY);
+    }
+    List<Receipt> all = runs.get(age).unpack(number);
+    all.addAll(newer);
+    all.sort(BY_KEY); // It is stable, so a key's newest receipt is its last.
+    int distinct = 0;
+    for (int index = 0; index < all.size(); index++) {
+      if (index == all.size() - 1 || all.get(index + 1).key() != all.get(index).key()) {
+        all.set(distinct++, all.get(index));
+      }
+    }
+    runs.set(age, ReceiptRun.of(all.subList(0, distinct)));
+  }
+
+  /** Makes every receipt an epoch older, and drops those that are then too old. */
+  void startEpoch() {
+    runs.addFirst(ReceiptRun.EMPTY);
+    while (runs.size() > Receipts.KEPT_EPOCHS + 1
+        || (!runs.isEmpty() && runs.getLast().count() == 0)) {
+      runs.removeLast();
+    }
+    int expired = 0;
+    for (int index = 0; index < buffered; index++) {
+      if (++values[VALUES * index + 2] > Receipts.KEPT_EPOCHS) {
+        expired++;
+      }
+    }
+    buffered -= expired;
+    System.arraycopy(keys, expired, keys, 0, buffered);
+    System.arraycopy(values, VALUES * expired, values, 0, VALUES * buffered);
+  }
+
+  long size() {
+    return buffered + runs.stream().mapToLong(ReceiptRun::count).sum();
+  }
+
+  /** In no order, and with those that newer ones hide. */
+  Stream<Receipt> all() {
+    return Stream.concat(
+        runs.stream().flatMap(run -> run.unpack(number).stream()),
+        IntStream.range(0, buffered).mapToObj(this::receiptAt));
+  }
+
+  /** A copy that lacks some. */
+  ReceiptBucket without(Predicate<Receipt> unwanted) {
+    var rest = new ReceiptBucket(number);
+    for (ReceiptRun run : runs) {
+      List<Receipt> receipts = run.unpack(number);
+      rest.runs.add(receipts.removeIf(unwanted) ? ReceiptRun.of(receipts) : run);
+    }
+    for (int index = 0; index < buffered; index++) {
+      if (!unwanted.test(receiptAt(index))) {
+        rest.put(receiptAt(index), ageAt(index));
+      }
+    }
+    return rest;
+  }
+
+  private Receipt receiptAt(int index) {
+    return new Receipt(keys[index], values[VALUES * index], values[VALUES * index + 1]);
+  }
+
+  private int ageAt(int index) {
+    return (int) values[VALUES * index + 2];
+  }
+}
