@@ -34,11 +34,13 @@ public final class ReceiptBucket {
    * @param keys those in the buffer, oldest first
    */
   @SuppressWarnings("ArrayRecordComponent") // As objects, they would outlive young collections.
-  public record Image(int number, List<ReceiptRun> runs, long[] keys, long[] values) {
+  public record Image(
+      int number, List<ReceiptRun> runs, KeyFilter.Image filter, long[] keys, long[] values) {
     @Override
     public boolean equals(Object other) {
       return other instanceof Image image
           && runs.equals(image.runs)
+          && filter.equals(image.filter)
           && number == image.number
           && Arrays.equals(keys, image.keys)
           && Arrays.equals(values, image.values);
@@ -55,17 +57,19 @@ public final class ReceiptBucket {
 
   private final int number;
   private final List<ReceiptRun> runs;
+  private KeyFilter filter;
   private long[] keys;
   private long[] values;
   private int buffered;
 
   ReceiptBucket(int number) {
-    this(new Image(number, List.of(), new long[0], new long[0]));
+    this(new Image(number, List.of(), new KeyFilter(0).image(), new long[0], new long[0]));
   }
 
   ReceiptBucket(Image image) {
     number = image.number();
     runs = new ArrayList<>(image.runs());
+    filter = new KeyFilter(image.filter());
     keys = image.keys().clone();
     values = image.values().clone();
     buffered = keys.length;
@@ -79,6 +83,7 @@ public final class ReceiptBucket {
     return new Image(
         number,
         List.copyOf(runs),
+        filter.image(),
         Arrays.copyOf(keys, buffered),
         Arrays.copyOf(values, VALUES * buffered));
   }
@@ -88,6 +93,9 @@ public final class ReceiptBucket {
       if (keys[index] == key) {
         return receiptAt(index);
       }
+    }
+    if (!filter.mayHave(key)) {
+      return null;
     }
     for (ReceiptRun run : runs) {
       Receipt receipt = run.find(key);
@@ -117,12 +125,14 @@ public final class ReceiptBucket {
     var ofOneAge = new ArrayList<Receipt>(buffered);
     for (int index = 0; index < buffered; index++) {
       ofOneAge.add(receiptAt(index));
+      filter.add(keys[index]);
       if (index == buffered - 1 || ageAt(index + 1) != ageAt(index)) {
         merge(ofOneAge, ageAt(index));
         ofOneAge.clear();
       }
     }
     buffered = 0;
+    renewFilterIfDue();
   }
 
   private void merge(List<Receipt> newer, int age) {
@@ -157,10 +167,23 @@ public final class ReceiptBucket {
     buffered -= expired;
     System.arraycopy(keys, expired, keys, 0, buffered);
     System.arraycopy(values, VALUES * expired, values, 0, VALUES * buffered);
+    renewFilterIfDue();
+  }
+
+  private void renewFilterIfDue() {
+    int merged = merged();
+    if (!filter.suits(merged)) {
+      filter = new KeyFilter(merged);
+      runs.forEach(run -> run.addKeysTo(filter, number));
+    }
+  }
+
+  private int merged() {
+    return runs.stream().mapToInt(ReceiptRun::count).sum();
   }
 
   long size() {
-    return buffered + runs.stream().mapToLong(ReceiptRun::count).sum();
+    return buffered + merged();
   }
 
   /** In no order, and with those that newer ones hide. */
@@ -173,6 +196,7 @@ public final class ReceiptBucket {
   /** A copy that lacks some. */
   ReceiptBucket without(Predicate<Receipt> unwanted) {
     var rest = new ReceiptBucket(number);
+    rest.filter = new KeyFilter(filter.image());
     for (ReceiptRun run : runs) {
       List<Receipt> receipts = run.unpack(number);
       rest.runs.add(receipts.removeIf(unwanted) ? ReceiptRun.of(receipts) : run);

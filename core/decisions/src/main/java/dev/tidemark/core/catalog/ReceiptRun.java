@@ -10,23 +10,18 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One epoch's receipts in one {@link ReceiptBucket}, in order of key, at about 17 bytes each. It is
+ * One epoch's receipts in one {@link ReceiptBucket}, in order of key, at about 16 bytes each. It is
  * never modified, so snapshots share it.
  *
- * @param filter a Bloom filter that has all of a key's bits in one word. Nearly every key that is
- *     sought is new, and then costs one read.
  * @param bits for each receipt, its key without the bucket's number, its digest, and its change
  *     less {@code lowestChange} in {@code changeBits}
  */
 @SuppressWarnings("ArrayRecordComponent") // Millions of receipts cannot each be an object.
-public record ReceiptRun(int count, long lowestChange, int changeBits, long[] filter, long[] bits) {
-  static final ReceiptRun EMPTY = new ReceiptRun(0, 0, 0, new long[1], new long[0]);
+public record ReceiptRun(int count, long lowestChange, int changeBits, long[] bits) {
+  static final ReceiptRun EMPTY = new ReceiptRun(0, 0, 0, new long[0]);
 
   private static final int KEY_BITS = Long.SIZE - ReceiptBucket.NUMBER_BITS;
   private static final int DIGEST_BITS = Long.bitCount(Receipt.DIGEST_MASK);
-
-  /** One new key in sixty then passes the filter. */
-  private static final int KEYS_PER_FILTER_WORD = 6;
 
   /**
    * A leader has two catalogs, the planner's and the committed one, which make the same runs a
@@ -46,11 +41,7 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] fi
     int allBits = Math.multiplyExact(count, KEY_BITS + DIGEST_BITS + changeBits);
     var run =
         new ReceiptRun(
-            count,
-            changes.getMin(),
-            changeBits,
-            new long[Math.ceilDiv(count, KEYS_PER_FILTER_WORD)],
-            new long[Math.ceilDiv(allBits, Long.SIZE)]);
+            count, changes.getMin(), changeBits, new long[Math.ceilDiv(allBits, Long.SIZE)]);
     for (int index = 0; index < count; index++) {
       run.fill(index, sorted.get(index));
     }
@@ -63,12 +54,12 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] fi
   }
 
   @Nullable Receipt find(long key) {
-    if ((~filter[scale(key, filter.length)] & filterBits(key)) != 0) {
+    if (count == 0) {
       return null;
     }
     // Keys are hashes, so a key's value says within a few dozen places where it lies.
     long sought = key >>> ReceiptBucket.NUMBER_BITS;
-    int index = scale(key, count);
+    int index = (int) Math.unsignedMultiplyHigh(key, count);
     while (index > 0 && keyAt(index) > sought) {
       index--;
     }
@@ -87,8 +78,13 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] fi
     return receipts;
   }
 
+  void addKeysTo(KeyFilter filter, int bucket) {
+    for (int index = 0; index < count; index++) {
+      filter.add(wholeKeyAt(index, bucket));
+    }
+  }
+
   private void fill(int index, Receipt receipt) {
-    filter[scale(receipt.key(), filter.length)] |= filterBits(receipt.key());
     int at = startOf(index);
     write(at, KEY_BITS, receipt.key() >>> ReceiptBucket.NUMBER_BITS);
     write(at + KEY_BITS, DIGEST_BITS, Long.compress(receipt.digest(), Receipt.DIGEST_MASK));
@@ -98,9 +94,13 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] fi
   private Receipt receiptAt(int index, int bucket) {
     int at = startOf(index);
     return new Receipt(
-        (keyAt(index) << ReceiptBucket.NUMBER_BITS) | bucket,
+        wholeKeyAt(index, bucket),
         Long.expand(read(at + KEY_BITS, DIGEST_BITS), Receipt.DIGEST_MASK),
         lowestChange + read(at + KEY_BITS + DIGEST_BITS, changeBits));
+  }
+
+  private long wholeKeyAt(int index, int bucket) {
+    return (keyAt(index) << ReceiptBucket.NUMBER_BITS) | bucket;
   }
 
   private long keyAt(int index) {
@@ -130,17 +130,6 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] fi
     }
   }
 
-  /** Spreads all keys, in their order, over so many places. */
-  private static int scale(long key, int places) {
-    return (int) Math.unsignedMultiplyHigh(key, places);
-  }
-
-  /** Four bits of a word. Each shift uses six bits of the key. */
-  private static long filterBits(long key) {
-    long hash = key >>> ReceiptBucket.NUMBER_BITS;
-    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 18));
-  }
-
   @Override
   public boolean equals(Object other) {
     return other instanceof ReceiptRun run
@@ -152,7 +141,7 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] fi
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(filter);
+    return Arrays.hashCode(bits);
   }
 
   @Override

@@ -74,7 +74,7 @@ class ReceiptsTest {
   }
 
   @Test
-  void aLeadersTwoCatalogsHaveEachReceiptOnceInUnderEighteenBytes() {
+  void aLeadersTwoCatalogsHaveEachReceiptOnceInUnderSeventeenBytes() {
     var planned = new Receipts(Receipts.Image.EMPTY);
     var committed = new Receipts(Receipts.Image.EMPTY);
     for (int i = 0; i < 3_000; i++) {
@@ -85,6 +85,6 @@ class ReceiptsTest {
 
     ReceiptRun run = planned.image().table().getFirst().runs().getFirst();
     assertThat(committed.image().table().getFirst().runs().getFirst()).isSameAs(run);
-    assertThat(Long.BYTES * (run.bits().length + run.filter().length)).isLessThan(18 * run.count());
+    assertThat(Long.BYTES * run.bits().length).isLessThan(17 * run.count());
   }
 }

@@ -30,7 +30,7 @@ public record PlannerSettings(
   }
 
   /**
-   * How many receipts a coordinator keeps freely: one for each 64 bytes of heap, which is 27% of
+   * How many receipts a coordinator keeps freely: one for each 64 bytes of heap, which is 29% of
    * it.
    */
   public long receipts() {
