@@ -1171,7 +1171,9 @@ components:
       description: >-
         Makes a retry the same change. The same key with another body, on the same path, gets 409.
         Each collection has its own keys. On a call other than a write, publish or rollback, a key
-        counts only along with a write token.
+        counts only along with a write token. A write's key of the form
+        tidemark-seq:WRITER:NUMBER:FIRST_OPEN:UNIQUE is remembered only until that writer saves one
+        whose FIRST_OPEN is above its NUMBER, and then gets 410.
       schema: {type: string, minLength: 1, maxLength: 128, pattern: '^[ -~]+$'}
     source:
       name: Tidemark-Source

@@ -182,7 +182,7 @@ public final class ReceiptBucket {
     return runs.stream().mapToInt(ReceiptRun::count).sum();
   }
 
-  long size() {
+  int size() {
     return buffered + merged();
   }
 
