@@ -71,6 +71,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A reply is final, and a name says which one it means](final-replies.md): fences, keys and breaks in history.
 - [Upload epochs carry both the sweep and idempotency](receipts-and-epochs.md) †: how long keys and uploads count.
 - [Small seals in the log](small-seals-in-the-log.md) †: taking the store off a small write's path. See [A small write is an entry in a tail](the-tail.md).
+- [Tails beside drafts](tails-beside-drafts.md): a trail that lags, a draft's writes as lines, and the end of shared seals.
 - [The path of a small seal, hop by hop](the-path-of-a-small-seal.md) †: where its time and CPU go, and what each step gained. See [The hops of a small seal](the-hops-of-a-small-seal.md).
 - [The hops of a small seal](the-hops-of-a-small-seal.md): the floor, the hops that stay, and the targets that were missed.
 - [Emptying the log of 12,000 collections](emptying-the-log.md): room for each collection, and where one group saturates.

@@ -42,6 +42,4 @@ With the real mix of patches the tail gains nothing on such nodes. These are sin
 
 At 600 both collapse into `no_room`. A patched row is charged twice beside the row that it hides, until a compaction has rewritten its segment. Neither keener compaction nor a tenth of the charge for the tail's longest line prevented that.
 
-## What still goes the old way
-
-Writes beside a draft, and those whose exact size decides whether they fit, are still built by a worker as [small seals in the log](small-seals-in-the-log.md). So that path has not been deleted.
+[Tails beside drafts](tails-beside-drafts.md) says how the old path was then removed.
