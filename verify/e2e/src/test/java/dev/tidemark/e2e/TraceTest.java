@@ -8,6 +8,7 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -52,12 +53,16 @@ class TraceTest {
   }
 
   private static ChangeTrace trace(int rows) {
+    return trace("shop", rows);
+  }
+
+  private static ChangeTrace trace(String name, int rows) {
     var batch = new Batch();
     IntStream.range(0, rows)
         .forEach(_ -> batch.put(UUID.randomUUID().toString(), Map.of("title", "oak")));
-    long change = client.write("shop", batch);
-    Eventually.holds(() -> assertThat(client.admin().trace("shop", change).served()).isTrue());
-    ChangeTrace trace = client.admin().trace("shop", change);
+    long change = client.write(name, batch);
+    Eventually.holds(() -> assertThat(client.admin().trace(name, change).served()).isTrue());
+    ChangeTrace trace = client.admin().trace(name, change);
     assertThat(trace.stages().stream().mapToDouble(ChangeTrace.Span::ms).sum())
         .isCloseTo(trace.totalMs(), within(0.01));
     return trace;
@@ -115,10 +120,27 @@ class TraceTest {
     assertThat(longest(trace)).as("%s", trace).isEqualTo("network w1");
   }
 
+  /**
+   * The other node has no copy, and confirms the store's stamp, without which no upload goes on.
+   */
   @Test
-  void aBulkSealIsServedAlthoughItsNodesCannotReadTheStore() {
-    assertThat(traceUnder(plan(Map.of(), "error=1", Map.of()), Role.NODE, BULK_ROWS).bytes())
-        .isGreaterThan(200_000);
+  void aBulkSealIsServedAlthoughItsNodeCannotReadTheStore() {
+    client
+        .admin()
+        .create("lone", CreateRequest.of(4, 1, List.of(Field.of("title", FieldType.TEXT))));
+    var copies = Eventually.settled(client, "lone").placement();
+    assertThat(copies).hasSize(1);
+    LocalProcess holder = cluster.process(copies.getFirst().node());
+    holder.setFaults(plan(Map.of(), "error=1", Map.of()));
+    try {
+      Eventually.holds(() -> assertThat(holder.log()).content().contains("store=error=1"));
+      assertThat(trace("lone", BULK_ROWS).bytes()).isGreaterThan(200_000);
+      assertThat(client.admin().status("lone").placement())
+          .allMatch(copy -> copy.node().equals(holder.id()));
+    } finally {
+      holder.setFaults(FaultPlan.NONE);
+      client.admin().drop("lone");
+    }
   }
 
   @Test

@@ -99,7 +99,8 @@ class UpTest {
     }
     up.destroy();
     up.waitFor();
-    for (String folder : List.of(gone, "n1")) {
+    // With its disk, n2 would give n1 the files.
+    for (String folder : List.of(gone, "n1", "n2")) {
       Files.move(dir.resolve(folder), dir.resolve(folder.replace("/", "") + ".gone"));
     }
     started.add(Cli.process(log(), "up", "--dir=" + dir, "--port=0", "--nodes=2").start());
