@@ -367,7 +367,9 @@ active proctype group() {
              :: IN(x, b) && b == N - 1 && k == 0 && tickets < TICKETS ->
                 append(a, x, y); tickets++; ticket[AT(a, last[a])] = tickets
              :: k > 0 && MAY_DROP(k) -> append(a, x, y); ticket[AT(a, last[a])] = 0
-             :: IN(x, b) && k == 0 -> append(a, x & ~(1 << b), y | RETURNING(b))
+             :: IN(x, b) && (k == 0 || MAY_DROP(k)) ->
+                append(a, x & ~(1 << b), y | RETURNING(b));
+                ticket[AT(a, last[a])] = ticket[AT(a, last[a])] - k
              :: IN(y, b) -> append(a, x, y & ~(1 << b))
              :: else
              fi

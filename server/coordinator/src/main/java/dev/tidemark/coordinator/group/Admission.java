@@ -19,7 +19,8 @@ final class Admission {
       "until a query node or a worker has looked in the store for replaced members";
 
   private final Roster roster;
-  private final Witness witness;
+
+  private final AbsenceNotes absences;
   private final Poller.Term term;
 
   /** The members as they were when the witness last agreed, since this process started. */
@@ -30,15 +31,16 @@ final class Admission {
 
   private boolean hasLeapt;
 
-  Admission(Roster roster, Witness witness, Poller.Term term) {
+  Admission(Roster roster, AbsenceNotes absences, Poller.Term term) {
+    this.absences = absences;
     this.roster = roster;
-    this.witness = witness;
+
     this.term = term;
   }
 
   /** What keeps the round from counting, in words for an operator. */
   Optional<String> obstacle(RollCall round) throws IOException {
-    if (!round.missing().isEmpty()) {
+    if (!round.missing().isEmpty() && !round.areMissingGivenUp()) {
       List<Member> missing = round.missing().stream().map(roster::seat).toList();
       return Optional.of("until it hears from " + missing + ", with the same list of members");
     }
@@ -73,10 +75,10 @@ final class Admission {
     if (!round.unexplainedBlanks().isEmpty()) {
       return Optional.of(needsForce(round));
     }
-    if (!round.neededBlanks().isEmpty() && !allKnowOfForce(round)) {
+    if (round.lacksNeededDisk() && !allKnowOfForce(round)) {
       return Optional.of("until every member has saved that the group was forced");
     }
-    if (needsWitness(round) && !consultWitness()) {
+    if (needsWitness(round) && !(consultWitness() && absences.endLost(round))) {
       return Optional.of(AWAITS_WITNESS);
     }
     return leaps(round)
@@ -92,7 +94,7 @@ final class Admission {
   private boolean leaps(RollCall round) throws IOException {
     long known = round.heard().stream().mapToLong(MemberStatus::term).max().orElse(0);
     boolean overdue = known < roster.forcedAtMs() && !round.doubtfulMajority().isEmpty();
-    boolean owed = overdue || !round.neededBlanks().isEmpty();
+    boolean owed = overdue || round.lacksNeededDisk();
     if (!owed || hasLeapt || !round.isHeld(roster.self().id())) {
       return false;
     }
@@ -131,7 +133,7 @@ final class Admission {
     List<Member> members = roster.members();
     if (!members.equals(witnessed)) {
       Optional<List<Member>> replacements =
-          witness
+          absences
               .consult(roster.group(), members)
               .thenApply(Optional::of)
               .exceptionally(_ -> Optional.empty())

@@ -18,9 +18,12 @@ import java.util.Set;
  * </ol>
  *
  * <p>The latest entry in a member's log holds for that member, committed or not.
+ *
+ * @param tickets by member, the number under which its absence may be in the {@link AbsenceNotes}.
+ *     It stays absent for as long as it has one.
  */
-public record Attendance(Set<String> absent, Set<String> returning) {
-  public static final Attendance EVERYONE = new Attendance(Set.of(), Set.of());
+public record Attendance(Set<String> absent, Set<String> returning, Map<String, Long> tickets) {
+  public static final Attendance EVERYONE = new Attendance(Set.of(), Set.of(), Map.of());
 
   /**
    * Until a silent member is absent, no other can restart. Once it is, in a group of three, it
@@ -32,6 +35,7 @@ public record Attendance(Set<String> absent, Set<String> returning) {
   public Attendance {
     absent = Set.copyOf(absent);
     returning = Set.copyOf(returning);
+    tickets = Map.copyOf(tickets);
   }
 
   public boolean isPresent(String member) {
@@ -42,8 +46,10 @@ public record Attendance(Set<String> absent, Set<String> returning) {
    * What the leader should write once this is committed, which is this if nothing has changed.
    *
    * @param missedRounds how many rounds in a row each member has been silent or held
+   * @param nextTickets as {@link AbsenceNotes#review} gives them
    */
-  Attendance next(RollCall round, Map<String, Integer> missedRounds) {
+  Attendance next(
+      RollCall round, Map<String, Integer> missedRounds, Map<String, Long> nextTickets) {
     var present = round.seats().stream().filter(this::isPresent).toList();
     if (present.stream().filter(round::takesPart).count() <= round.seats().size() / 2) {
       return this;
@@ -52,11 +58,12 @@ public record Attendance(Set<String> absent, Set<String> returning) {
     var nextReturning = new HashSet<String>();
     for (String seat : round.seats()) {
       if (absent.contains(seat)) {
-        (round.takesPart(seat) ? nextReturning : nextAbsent).add(seat);
+        boolean recorded = nextTickets.containsKey(seat);
+        (round.takesPart(seat) && !recorded ? nextReturning : nextAbsent).add(seat);
       } else if (missedRounds.getOrDefault(seat, 0) >= MISSED_ROUNDS) {
         nextAbsent.add(seat);
       }
     }
-    return new Attendance(nextAbsent, nextReturning);
+    return new Attendance(nextAbsent, nextReturning, nextTickets);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ public final class Poller {
   private final Roster roster;
   private final RejoinGuard gate;
   private final Network network;
+  private final AbsenceNotes absences;
   private final Admission admission;
   private final Supplier<MemberStatus> own;
   private final Map<String, Integer> missedRounds = new HashMap<>();
@@ -48,7 +50,10 @@ public final class Poller {
     this.roster = roster;
     this.gate = gate;
     this.network = network;
-    this.admission = new Admission(roster, witness, term);
+    this.absences =
+        new AbsenceNotes(
+            witness, roster::group, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    this.admission = new Admission(roster, absences, term);
     this.own = own;
   }
 
@@ -102,6 +107,9 @@ public final class Poller {
     // An answer counts only if both sides agree on who is in the group.
     answers.values().removeIf(s -> !roster.seats(s.member()) || !s.roster().equals(self.roster()));
     var round = new RollCall(self.roster().stream().map(Member::id).toList(), answers);
+    if (!gate.isOpen()) {
+      round = new RollCall(round.seats(), answers, absences.excused(round));
+    }
     latest = round;
     for (String seat : round.seats()) {
       boolean missed = self.leading() && !round.takesPart(seat);
@@ -118,7 +126,7 @@ public final class Poller {
 
   /** What should follow {@code committed}, by the latest rounds. For the thread that runs them. */
   public Attendance review(Attendance committed) {
-    return committed.next(latest, missedRounds);
+    return committed.next(latest, missedRounds, absences.review(committed, latest::takesPart));
   }
 
   /** Whether the member answered the last round, had passed its gate, and was keeping up. */

@@ -3,15 +3,21 @@ package dev.tidemark.coordinator.group;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * One round of polls, and what may be concluded from it.
  *
  * @param answers by seat, of the members that answered
+ * @param excused the silent seats that the {@link AbsenceNotes} show to be absent
  */
-record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
+record RollCall(List<String> seats, Map<String, MemberStatus> answers, Set<String> excused) {
+  RollCall(List<String> seats, Map<String, MemberStatus> answers) {
+    this(seats, answers, Set.of());
+  }
+
   /**
-   * The seats that must be heard: all but those that are vouched for as absent.
+   * The seats that must be heard: all but those that are excused, or vouched for as absent.
    *
    * <p>Only a member that is caught up can vouch, since two old disks could agree on an absence
    * that has long ended. And those that missed the entry which ended it are out of date. They are
@@ -19,7 +25,9 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
    */
   List<String> required() {
     int needed = Math.max(1, seats.size() / 2);
-    return seats.stream().filter(seat -> vouchers(seat) < needed).toList();
+    return seats.stream()
+        .filter(seat -> !excused.contains(seat) && vouchers(seat) < needed)
+        .toList();
   }
 
   private long vouchers(String seat) {
@@ -30,6 +38,22 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
 
   List<String> missing() {
     return required().stream().filter(seat -> !answers.containsKey(seat)).toList();
+  }
+
+  /**
+   * Whether an operator has told a majority to go on without all that are missing. Each that is
+   * heard must have been told since it started: an earlier word was for a disk that may have been
+   * filled again.
+   */
+  boolean areMissingGivenUp() {
+    return !doubtfulMajority().isEmpty()
+        && heard().size() > seats.size() / 2
+        && heard().stream().allMatch(status -> status.givenUp().containsAll(missing()));
+  }
+
+  /** Whether going on means doing without a disk that may have held a confirmed change. */
+  boolean lacksNeededDisk() {
+    return !missing().isEmpty() || !neededBlanks().isEmpty();
   }
 
   /** The answers of the required members. */

@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A record, outside the group, of the members that have been replaced. Without it, a replaced
  * member and two disks from before its replacement would look like a whole group, and would go on
- * without what the new member holds. See {@code ReplacementTest}.
+ * without what the new member holds. See {@code ReplacementTest}. It also keeps the {@link
+ * AbsenceNotes}.
  */
 public interface Witness {
   /** Adds {@code notes} to those kept for the group, durably, and returns them all. */
@@ -16,7 +17,13 @@ public interface Witness {
   default CompletableFuture<List<Member>> consult(long group, List<Member> members) {
     List<String> notes =
         members.stream().filter(m -> m.generation() > 0).map(Witness::note).toList();
-    return exchange(group, notes).thenApply(all -> all.stream().map(Witness::parse).toList());
+    return exchange(group, notes)
+        .thenApply(
+            all ->
+                all.stream()
+                    .filter(note -> !AbsenceNotes.isOne(note))
+                    .map(Witness::parse)
+                    .toList());
   }
 
   static String note(Member replacement) {

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,8 +41,12 @@ final class ReplicaMachine extends BaseStateMachine {
 
   /** What a snapshot has before the replica's state. Format 3 and earlier have no digest. */
   private record Preface(
-      Set<String> absent, Set<String> returning, long digest, boolean inherited) {
-    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE, true);
+      Set<String> absent,
+      Set<String> returning,
+      long digest,
+      boolean inherited,
+      Map<String, Long> tickets) {
+    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE, true, Map.of());
   }
 
   private final Replica replica;
@@ -235,7 +240,12 @@ final class ReplicaMachine extends BaseStateMachine {
 
   private DurableFiles.Writer capture() {
     var preface =
-        new Preface(attendance.absent(), attendance.returning(), digests.latest(), inherited);
+        new Preface(
+            attendance.absent(),
+            attendance.returning(),
+            digests.latest(),
+            inherited,
+            attendance.tickets());
     DurableFiles.Writer state = replica.capture();
     return out -> {
       Format.writePreface(preface, out);
@@ -315,7 +325,7 @@ final class ReplicaMachine extends BaseStateMachine {
               ? Format.unpack(Format.preface(in), Preface.class)
               : Preface.NONE;
       replica.restore(in);
-      attendance = new Attendance(stored.absent(), stored.returning());
+      attendance = new Attendance(stored.absent(), stored.returning(), stored.tickets());
       digests.restore(snapshot.getIndex(), stored.digest());
       inherited = stored.inherited() || stored.digest() == Digests.NONE;
     } catch (IOException e) {

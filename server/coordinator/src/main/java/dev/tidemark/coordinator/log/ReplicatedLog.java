@@ -321,7 +321,8 @@ public final class ReplicatedLog implements Closeable {
         roster.forcedAtMs(),
         members,
         handOver.hasLostLeader(),
-        fitness());
+        fitness(),
+        attendance.tickets());
   }
 
   Fitness fitness() {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacementTest {
   private static final Member NEW = new Member("c3", "localhost:33");
@@ -70,6 +72,37 @@ class ReplacementTest {
       group.replace(NEW, true);
       startNew(group);
       group.startAll().assertNothingLost();
+    }
+  }
+
+  @ParameterizedTest(name = "both restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void forceAloneLetsTheSurvivorsGoOn(boolean both) throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(5);
+      group.stop("c3");
+      for (String id : both ? List.of("c2", "c1") : List.of("c2")) {
+        group.stop(id);
+        group.start(id);
+      }
+      group.replace(NEW, true);
+      group.assertNothingLost();
+      startNew(group);
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aForceFromBeforeARestartDoesWithoutNoSilentMember() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(1);
+      group.stopAll();
+      group.start("c1");
+      group.replace(group.members.get("c3"), true);
+      group.start("c2");
+      group.assertNobodyLeads();
+      group.startAll().assertNothingLost();
+      assertThat(group.get("c1").log.status().forcedAtMs()).isZero();
     }
   }
 

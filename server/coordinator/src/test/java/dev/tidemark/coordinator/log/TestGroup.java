@@ -101,7 +101,7 @@ final class TestGroup implements AutoCloseable {
   private final Map<String, String> sockets = new ConcurrentHashMap<>();
 
   /** The store, as a node would read it for a coordinator. */
-  private final Set<String> notes = ConcurrentHashMap.newKeySet();
+  final Set<String> notes = ConcurrentHashMap.newKeySet();
 
   volatile boolean storeAnswers = true;
 
