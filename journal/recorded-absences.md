@@ -6,7 +6,7 @@ A zone is lost, with its coordinator. Days later the other two restart together,
 
 ## What it does
 
-After 45 s of absence, the leader commits a random *ticket* for it, and then adds the note `absent-TICKET` to the store. A member with a ticket returns only after `back-TICKET` is there too. The gate does without a silent member if the longest log that it hears has its ticket, and the store has only the first note.
+After 45 s of absence, the leader commits a random *ticket* for it, and then adds the note `absent-TICKET` to the store. A member with a ticket returns only after `back-TICKET` is there too. The gate does without a silent member if the longest log that it hears has its ticket, and the store has only the first note. It looks both up by name.
 
 We added that to `group.pml` before writing the code. It is safe with two restarts on any old disks, two tickets, notes that arrive late, and a reading of the store that is as old as the process. It fails if a member returns without the second note, or if the first is written before its ticket is committed. The model has tickets only for a group of three.
 
@@ -17,9 +17,9 @@ We added that to `group.pml` before writing the code. It is safe with two restar
 | The entry's index as the ticket | After a forced start, an index is used again. |
 | Deleting the note at the return | A late write would bring it back. |
 
-The model assumes that some disk keeps each confirmed entry. After a forced start, every log may have lost the ticket, and the member returns with no note. So a majority that restarts first ends every ticket that its longest log lacks (`AbsenceTest.aRecordOfAnAbsenceEndsIfEveryLogHasLostIt`).
+The model assumes that some disk keeps each confirmed entry. After a forced start, every log may have lost the ticket, and the member returns with no note. So a forced start first lists the notes, and ends every ticket that its longest log lacks (`AbsenceTest.aRecordOfAnAbsenceEndsIfEveryLogHasLostIt`).
 
-**What it trusts.** The store must not lose the second note while a majority of disks goes back to the time of the absence and the returned member is silent. Those three together would lose what was saved since, where 0.5.0 waited.
+**What it trusts.** Only a forced start looks for lost tickets. And the store must not lose the second note while a majority of disks goes back to the time of the absence and the returned member is silent. Those three together would lose what was saved since, where 0.5.0 waited.
 
 ## Force alone
 

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.group;
 
+import dev.tidemark.store.Tenancy;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,12 +30,11 @@ import java.util.stream.Stream;
  * added, so it does no harm if one arrives late or twice. Only the thread that polls uses this, and
  * {@code verify/spec/group.pml} models it.
  */
-final class AbsenceNotes implements Witness {
+final class AbsenceNotes {
   /** A member that is back sooner, as in a rolling restart, needs no store to return. */
   static final long RECORD_AFTER_MS = 45_000;
 
-  /** Each exchange lists the notes. */
-  static final long ASK_AGAIN_MS = 2_000;
+  static final long ASK_AGAIN_MS = 1_000;
 
   private static final String ABSENT = "absent-";
   private static final String BACK = "back-";
@@ -47,6 +47,7 @@ final class AbsenceNotes implements Witness {
   /** Those that the store has shown to this process. */
   private volatile Set<String> notes = Set.of();
 
+  private volatile boolean hasListed;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
   private long askAgainAtMs = Long.MIN_VALUE;
 
@@ -77,7 +78,7 @@ final class AbsenceNotes implements Witness {
       }
     }
     if (!notes.containsAll(due)) {
-      ask(due);
+      ask(Tenancy.with(Tenancy.ADD_ONLY, due));
     }
     return tickets;
   }
@@ -95,17 +96,26 @@ final class AbsenceNotes implements Witness {
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     if (excused.size() < tickets.size()) {
-      ask(List.of());
+      ask(
+          Tenancy.with(
+              Tenancy.FIND_ONLY,
+              tickets.values().stream()
+                  .flatMap(each -> Stream.of(ABSENT + each, BACK + each))
+                  .toList()));
     }
     return excused;
   }
 
   /**
-   * For the gate, once the witness has been consulted: ends the standing tickets that the longest
-   * log lacks, and says whether none is left. If every disk that had such a ticket has lost it, its
-   * member would return with no note.
+   * For a forced start: ends the standing tickets that the longest log lacks, and says whether none
+   * is left. If every disk that had such a ticket has lost it, its member would return with no
+   * note.
    */
   boolean endLost(RollCall round) {
+    if (!hasListed) {
+      ask(List.of(Witness.LIST_ALL));
+      return false;
+    }
     Collection<Long> kept = ticketsOfLongestLog(round).values();
     List<String> ends =
         notes.stream()
@@ -115,7 +125,7 @@ final class AbsenceNotes implements Witness {
             .map(ticket -> BACK + ticket)
             .toList();
     if (!ends.isEmpty()) {
-      ask(ends);
+      ask(Tenancy.with(Tenancy.ADD_ONLY, ends));
     }
     return ends.isEmpty();
   }
@@ -132,20 +142,20 @@ final class AbsenceNotes implements Witness {
     return known.contains(ABSENT + ticket) && !known.contains(BACK + ticket);
   }
 
-  private void ask(List<String> more) {
+  private void ask(List<String> request) {
     if (asking.isDone() && clockMs.getAsLong() >= askAgainAtMs) {
       askAgainAtMs = clockMs.getAsLong() + ASK_AGAIN_MS;
-      asking = exchange(group.getAsLong(), more);
+      asking =
+          store
+              .exchange(group.getAsLong(), request)
+              .thenAccept(
+                  found -> {
+                    notes =
+                        Stream.concat(notes.stream(), found.stream()).collect(Collectors.toSet());
+                    if (request.contains(Witness.LIST_ALL)) {
+                      hasListed = true;
+                    }
+                  });
     }
-  }
-
-  @Override
-  public CompletableFuture<List<String>> exchange(long ofGroup, List<String> more) {
-    return store.exchange(ofGroup, more).thenApply(this::learn);
-  }
-
-  private synchronized List<String> learn(List<String> all) {
-    notes = Stream.concat(notes.stream(), all.stream()).collect(Collectors.toUnmodifiableSet());
-    return all;
   }
 }

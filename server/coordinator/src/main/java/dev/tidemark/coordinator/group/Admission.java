@@ -20,6 +20,7 @@ final class Admission {
 
   private final Roster roster;
 
+  private final Witness witness;
   private final AbsenceNotes absences;
   private final Poller.Term term;
 
@@ -31,7 +32,8 @@ final class Admission {
 
   private boolean hasLeapt;
 
-  Admission(Roster roster, AbsenceNotes absences, Poller.Term term) {
+  Admission(Roster roster, Witness witness, AbsenceNotes absences, Poller.Term term) {
+    this.witness = witness;
     this.absences = absences;
     this.roster = roster;
 
@@ -78,7 +80,8 @@ final class Admission {
     if (round.lacksNeededDisk() && !allKnowOfForce(round)) {
       return Optional.of("until every member has saved that the group was forced");
     }
-    if (needsWitness(round) && !(consultWitness() && absences.endLost(round))) {
+    if ((needsWitness(round) && !consultWitness())
+        || (round.lacksNeededDisk() && !absences.endLost(round))) {
       return Optional.of(AWAITS_WITNESS);
     }
     return leaps(round)
@@ -133,7 +136,7 @@ final class Admission {
     List<Member> members = roster.members();
     if (!members.equals(witnessed)) {
       Optional<List<Member>> replacements =
-          absences
+          witness
               .consult(roster.group(), members)
               .thenApply(Optional::of)
               .exceptionally(_ -> Optional.empty())

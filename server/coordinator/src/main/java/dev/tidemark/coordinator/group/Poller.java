@@ -53,7 +53,7 @@ public final class Poller {
     this.absences =
         new AbsenceNotes(
             witness, roster::group, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-    this.admission = new Admission(roster, absences, term);
+    this.admission = new Admission(roster, witness, absences, term);
     this.own = own;
   }
 

@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * AbsenceNotes}.
  */
 public interface Witness {
+  /** Not saved, but sent in place of notes, to have every note listed however long that takes. */
+  String LIST_ALL = "list-all";
+
   /** Adds {@code notes} to those kept for the group, durably, and returns them all. */
   CompletableFuture<List<String>> exchange(long group, List<String> notes);
 

@@ -10,6 +10,8 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Replacement;
 import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.group.Witness;
+import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.Handlers;
@@ -173,7 +175,12 @@ final class TestGroup implements AutoCloseable {
     if (!storeAnswers) {
       return CompletableFuture.failedFuture(new IOException("the store is down"));
     }
-    notes.addAll(more);
+    if (more.contains(Tenancy.FIND_ONLY)) {
+      return CompletableFuture.completedFuture(more.stream().filter(notes::contains).toList());
+    }
+    more.stream()
+        .filter(note -> !Set.of(Tenancy.ADD_ONLY, Witness.LIST_ALL).contains(note))
+        .forEach(notes::add);
     return CompletableFuture.completedFuture(List.copyOf(notes));
   }
 
