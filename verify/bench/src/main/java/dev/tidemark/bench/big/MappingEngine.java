@@ -100,7 +100,7 @@ public final class MappingEngine {
   @SuppressWarnings("MustBeClosedChecker") // A free closes it.
   private static Loaded load(Path path) throws IOException {
     try (var file = FileChannel.open(path)) {
-      var arena = Arena.ofConfined();
+      var arena = Arena.ofShared();
       MemorySegment bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
       bytes.load();
       MemorySegment amounts = bytes.asSlice(file.size() - AMOUNTS_BYTES);
