@@ -104,7 +104,7 @@ class LargeBuildTest {
       int count = 0;
       for (long left = Long.parseLong(args[1]) << 20; left > 0; ) {
         var lines = new StringBuilder();
-        while (lines.length() < Runtime.getRuntime().maxMemory() / 512) {
+        while (lines.length() < Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 512)) {
           lines.append("{'id':'" + count++ + "'," + Rows.valueOf(args[0]).next() + "}\n");
         }
         byte[] body = lines.toString().replace('\'', '"').getBytes(UTF_8);
