@@ -280,7 +280,7 @@ public final class Catalog {
 
   private void create(CollectionSpec spec, long lastChange, @Nullable Draft draft) {
     Version first = Version.empty(floor + 1, spec.shards());
-    var counters = new Counters(first.number(), lastChange, 0, 0, 0);
+    var counters = new Counters(first.number(), lastChange, 0, 0, 0, 0);
     lastCollectionId = Math.max(lastCollectionId + 1, spec.id());
     add(
         new CollectionState(

@@ -35,6 +35,7 @@ final class CollectionEdit {
   private long lastSegment;
   private long lastSeal;
   private long rewrite;
+  private long orderedAt;
   private List<Checkpoint> checkpoints;
   private @Nullable Draft draft;
   private Map<String, Long> sources;
@@ -54,6 +55,7 @@ final class CollectionEdit {
     lastSegment = state.counters().segment();
     lastSeal = state.counters().seal();
     rewrite = state.counters().rewrite();
+    orderedAt = state.counters().orderedAt();
     checkpoints = state.checkpoints();
     draft = state.draft();
     sources = state.sources();
@@ -69,7 +71,7 @@ final class CollectionEdit {
         next,
         List.copyOf(superseded),
         List.copyOf(waiting),
-        new Counters(lastVersion, lastChange, lastSegment, lastSeal, rewrite),
+        new Counters(lastVersion, lastChange, lastSegment, lastSeal, rewrite, orderedAt),
         checkpoints,
         draft,
         sources,
@@ -96,6 +98,7 @@ final class CollectionEdit {
   }
 
   void orderRewrite() {
+    orderedAt = lastChange;
     rewrite = lastChange;
   }
 
@@ -238,6 +241,7 @@ final class CollectionEdit {
     waiting.clear();
     tail = tail.withoutUnserved();
     rewrite = 0;
+    orderedAt = 0;
     sources = rows.sources();
     transfer(Transfer.Kind.EDITION, rows.spec(), rows.pieces());
   }
@@ -504,7 +508,7 @@ final class CollectionEdit {
 
   private void trimTail() {
     long flushed = current.tail().flushed();
-    if (tail.all().lastThrough(Math.min(flushed, rewrite)) > 0) {
+    if (tail.all().lastThrough(Math.min(flushed, orderedAt)) > 0) {
       rewrite = lastChange; // The order was also for these entries, whose segments are newer.
     }
     tail = tail.trimmed(flushed);

@@ -5,5 +5,13 @@ package dev.tidemark.core.catalog;
  *
  * @param seal the newest seal's change number, or 0
  * @param rewrite segments from changes up to this one are to be rewritten
+ * @param orderedAt the last change before that was ordered. {@code rewrite} then moves on to the
+ *     flushes of the entries up to this one. When it followed later entries too, a stream of small
+ *     writes kept the compaction from ever starting ({@code OrderedCompactionTest}).
  */
-public record Counters(long version, long change, long segment, long seal, long rewrite) {}
+public record Counters(
+    long version, long change, long segment, long seal, long rewrite, long orderedAt) {
+  public Counters {
+    orderedAt = orderedAt == 0 ? rewrite : orderedAt; // Format 4 has no tails, and just the one.
+  }
+}

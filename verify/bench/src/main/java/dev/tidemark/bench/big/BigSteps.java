@@ -24,6 +24,9 @@ import java.util.stream.Collectors;
 final class BigSteps {
   private static final double FULL = 0.85;
 
+  /** Each listing of the segments has the tail flushed. */
+  private static final Duration LISTING_PAUSE = Duration.ofMillis(500);
+
   private final BigCluster cluster;
   private final BigPlan plan;
   private final Background load;
@@ -114,7 +117,12 @@ final class BigSteps {
     timeCompaction(
         () -> {
           cluster.admin().compact(BigCollection.NAME);
-          cluster.await("all is compacted", () -> Collections.disjoint(old, segmentIds()));
+          cluster.await(
+              "all is compacted",
+              () -> {
+                Clock.sleep(LISTING_PAUSE);
+                return Collections.disjoint(old, segmentIds());
+              });
         });
     long largest = segments().stream().mapToLong(it -> it.content().charge()).max().orElseThrow();
     figure("the largest segment built, MiB", largest / 0x1p20);

@@ -148,7 +148,8 @@ public final class Segments {
     long rewrite = situation.state().counters().rewrite();
     Tail tail = situation.state().tail();
     return piece.segment().change() <= rewrite
-        && tail.all().lastThrough(Math.min(tail.length(), rewrite)) == 0;
+        && tail.all().lastThrough(Math.min(tail.length(), situation.state().counters().orderedAt()))
+            == 0;
   }
 
   /** A segment from the days of a larger budget enlarges its nodes' slots, and moves only whole. */

@@ -187,7 +187,7 @@ public final class Flushes {
     return isLarge()
         || collection.now() - oldestAt >= MAX_AGE_MS
         || first
-            <= Math.max(wanted, Math.max(state.counters().rewrite(), state.current().through()))
+            <= Math.max(wanted, Math.max(state.counters().orderedAt(), state.current().through()))
         || (quietMs >= pauseMs() && matters());
   }
 
