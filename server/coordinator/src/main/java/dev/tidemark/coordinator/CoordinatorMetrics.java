@@ -27,6 +27,18 @@ final class CoordinatorMetrics {
           .withoutExemplars()
           .register(registry);
 
+  /** A worker has the same series for the writes that it saves, so their sum counts every write. */
+  private final Histogram writes =
+      Histogram.builder()
+          .name("tidemark_worker_write_seconds")
+          .help("From a write's arrival until it is saved or refused.")
+          .labelNames("outcome")
+          .classicOnly()
+          .classicUpperBounds(
+              0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 30, 300)
+          .withoutExemplars()
+          .register(registry);
+
   private final Counter refusals =
       Counter.builder()
           .name(PREFIX + "refusals_total")
@@ -39,11 +51,14 @@ final class CoordinatorMetrics {
     return registry;
   }
 
-  void answered(Call<?> call, @Nullable Throwable failure) {
+  void answered(Call<?> call, @Nullable Throwable failure, long arrivedAtNanos) {
+    String outcome = failure == null ? "saved" : "internal";
     if (failure != null && Failures.unwrap(failure) instanceof TidemarkException refusal) {
-      refusals
-          .labelValues(Call.unguarded(call).getClass().getSimpleName(), refusal.code().code())
-          .inc();
+      outcome = refusal.code().code();
+      refusals.labelValues(Call.unguarded(call).getClass().getSimpleName(), outcome).inc();
+    }
+    if (call instanceof Call.Append) {
+      writes.labelValues(outcome).observe(Unit.nanosToSeconds(System.nanoTime() - arrivedAtNanos));
     }
   }
 

@@ -370,8 +370,9 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public <R> CompletableFuture<R> call(Call<R> call) {
+      long arrivedAt = System.nanoTime();
       CompletableFuture<R> answer = answer(call);
-      var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure));
+      var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure, arrivedAt));
       return answer;
     }
 
