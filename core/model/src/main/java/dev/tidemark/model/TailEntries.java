@@ -1,6 +1,7 @@
 package dev.tidemark.model;
 
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
@@ -12,9 +13,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class TailEntries extends AbstractList<TailEntry> implements RandomAccess {
   public static final TailEntries NONE =
-      new TailEntries(new TailEntry[0], new AtomicInteger(), 0, Sums.NONE);
+      new TailEntries(new TailEntry[0], new long[0], new AtomicInteger(), 0, Sums.NONE);
 
   private final TailEntry[] array;
+
+  /** The entries' numbers, and the last again. Reading each from its entry is a cache miss. */
+  private final long[] changes;
+
+  private final long last;
 
   /** How many places of the array any list has taken. */
   private final AtomicInteger taken;
@@ -39,8 +45,10 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     }
   }
 
-  private TailEntries(TailEntry[] array, AtomicInteger taken, int size, Sums sums) {
+  private TailEntries(TailEntry[] array, long[] changes, AtomicInteger taken, int size, Sums sums) {
     this.array = array;
+    this.changes = changes;
+    this.last = size == 0 ? 0 : changes[size - 1];
     this.taken = taken;
     this.size = size;
     this.sums = sums;
@@ -59,24 +67,26 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
   }
 
   public TailEntries with(TailEntry later) {
-    if (size > 0 && later.change() <= array[size - 1].change()) {
+    if (size > 0 && later.change() <= last) {
       throw new IllegalArgumentException("change " + later.change() + " is out of order");
     }
     boolean shares = size < array.length && taken.compareAndSet(size, size + 1);
     TailEntry[] longer = array;
+    long[] numbers = changes;
     if (!shares) {
       longer = new TailEntry[2 * size + 2];
       System.arraycopy(array, 0, longer, 0, size);
+      numbers = Arrays.copyOf(changes, longer.length);
     }
     longer[size] = later;
+    numbers[size] = later.change();
     return new TailEntries(
-        longer, shares ? taken : new AtomicInteger(size + 1), size + 1, sums.with(later));
+        longer, numbers, shares ? taken : new AtomicInteger(size + 1), size + 1, sums.with(later));
   }
 
   /** Those whose numbers are above {@code after}, and at most {@code through}. */
   public List<TailEntry> between(long after, long through) {
-    int from = countThrough(after);
-    return subList(from, Math.max(from, countThrough(through)));
+    return after >= through ? List.of() : subList(countThrough(after), countThrough(through));
   }
 
   public List<TailEntry> after(long change) {
@@ -85,29 +95,35 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
 
   /** The highest number that is at most {@code change}, or 0. */
   public long lastThrough(long change) {
+    if (change >= last) {
+      return last;
+    }
     int count = countThrough(change);
-    return count == 0 ? 0 : array[count - 1].change();
+    return count == 0 ? 0 : changes[count - 1];
   }
 
   public boolean has(long change) {
     return change > 0 && lastThrough(change) == change;
   }
 
+  /** Nearly every question is about the newest few, so it strides back from the end. */
   private int countThrough(long change) {
-    return countThrough(this, change);
-  }
-
-  /**
-   * How many of some entries, which are in order, have a number up to {@code change}. Nearly every
-   * question is about the newest few, so it strides back from the end.
-   */
-  public static int countThrough(List<TailEntry> entries, long change) {
-    int high = entries.size();
+    if (change >= last) {
+      return size;
+    }
+    int high = size;
     int low = high;
-    for (int stride = 1; low > 0 && entries.get(low - 1).change() > change; stride *= 2) {
+    for (int stride = 1; low > 0 && changes[low - 1] > change; stride *= 2) {
       high = low - 1;
       low = Math.max(0, low - stride);
     }
+    return Math.abs(Arrays.binarySearch(changes, low, high, change) + 1);
+  }
+
+  /** How many of some entries, which are in order, have a number up to {@code change}. */
+  public static int countThrough(List<TailEntry> entries, long change) {
+    int low = 0;
+    int high = entries.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (entries.get(middle).change() <= change) {

@@ -99,7 +99,11 @@ final class RecordWriter {
   private static boolean isEmpty(Schema schema, @Nullable Object value) {
     return value != null
         && switch (schema.kind) {
-          case LONG, INT, DOUBLE, BOOLEAN, STRING -> value.equals(schema.empty);
+          case LONG -> (Long) value == 0;
+          case INT -> (Integer) value == 0;
+          case DOUBLE -> value.equals(schema.empty);
+          case BOOLEAN -> !(Boolean) value;
+          case STRING -> ((String) value).isEmpty();
           case BYTES -> ((byte[]) value).length == 0;
           case LONGS -> ((long[]) value).length == 0;
           case LIST, SET -> ((Collection<?>) value).isEmpty();
