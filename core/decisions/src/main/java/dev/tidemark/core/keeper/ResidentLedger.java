@@ -99,6 +99,10 @@ final class ResidentLedger {
     total.countLines(-bytes);
   }
 
+  double freeShare() {
+    return (double) room() / budgetBytes;
+  }
+
   /** Whether more is free than the planner ever leaves a full node. */
   boolean hasAmpleRoom() {
     return room() > budgetBytes / AMPLE_SHARE;

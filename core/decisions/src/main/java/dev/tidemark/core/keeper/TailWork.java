@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class TailWork {
   /** At about 200 microseconds each, this is a twenty-fifth of a core. */
-  private static final long MS_PER_SPARE_BUILD = 5;
+  private static final long LEAST_MS_PER_BUILD = 5;
 
-  private static final long MOST_SAVED_MS = 200;
+  /**
+   * On an empty node. Under load a spare build does little but replace a high estimate of its
+   * entries' size, which matters as room runs out.
+   */
+  private static final long MOST_MS_PER_BUILD = 40;
+
+  private static final long MOST_SAVED_BUILDS = 40;
 
   private final SequencedSet<LocalTail<?>> due = new LinkedHashSet<>();
   private final Set<LocalTail<?>> toReport = new LinkedHashSet<>();
@@ -46,7 +52,8 @@ final class TailWork {
   /** Says whether a tail may build now. If not, it is woken in its turn. */
   boolean takeSpareTime(LocalTail<?> tail) {
     if (hasSpareTime() && (unbuilt.isEmpty() || tail == inTurn)) {
-      spentUntilMs = Math.max(spentUntilMs, nowMs - MOST_SAVED_MS) + MS_PER_SPARE_BUILD;
+      long ms = Math.max(LEAST_MS_PER_BUILD, (long) (MOST_MS_PER_BUILD * tail.ledger.freeShare()));
+      spentUntilMs = Math.max(spentUntilMs, nowMs - MOST_SAVED_BUILDS * ms) + ms;
       return true;
     }
     unbuilt.add(tail);
