@@ -2,10 +2,12 @@ package dev.tidemark.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -155,12 +157,19 @@ final class Commands {
     }
     int nodes = share == null ? options.nodes * options.cells : share.machine().nodes();
     return switch (role) {
-      case COORDINATOR -> limits(Math.min(cores, 4), 1L << 30);
+      case COORDINATOR -> limits(Math.min(cores, 4), coordinatorHeap());
       case WORKER -> limits(Math.min(cores, 8), 2L << 30);
       case NODE ->
           limits(
               Math.max(options.leastNodeCores, cores / nodes), NODE_HEAP_ALLOWANCE + memoryBytes);
     };
+  }
+
+  /** Tails get a share of it. With 1 GiB, those of many busy collections are flushed while tiny. */
+  private static long coordinatorHeap() {
+    long machine =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(machine / 16, 1L << 30, 4L << 30);
   }
 
   /** They come after the defaults, so that they win. */
