@@ -97,6 +97,6 @@ final class Layout {
   }
 
   private int keepOrMove(int port) {
-    return port != 0 && port != firstNodePort && Ports.isFree(port) ? port : Ports.next(taken);
+    return port != 0 && port != firstNodePort && Ports.reclaim(port) ? port : Ports.next(taken);
   }
 }

@@ -46,6 +46,18 @@ public final class Ports {
     }
   }
 
+  /**
+   * Whether a cluster may have a port of its last run again. One that merely looks free may just
+   * have been chosen by another JVM, whose processes have yet to bind it.
+   */
+  static synchronized boolean reclaim(int port) {
+    int block = Math.floorDiv(port - FIRST, BLOCK_PORTS);
+    int first = FIRST + block * BLOCK_PORTS;
+    boolean held = CLAIMS.stream().anyMatch(claim -> claim.getLocalPort() == first);
+    UNUSED.remove(port);
+    return (block < 0 || block >= BLOCKS || held || claim(first)) && isFree(port);
+  }
+
   private static void claimBlock() {
     int start = ThreadLocalRandom.current().nextInt(BLOCKS);
     for (int i = 0; i < BLOCKS; i++) {
