@@ -31,8 +31,21 @@ public final class TailParts {
   /** Parts are weighed by their lines. Up to this length they are all of one size. */
   private static final long SMALLEST_BYTES = 1 << 10;
 
-  /** While a search waits, no more is joined than takes about a millisecond. */
-  private static final long LARGEST_IN_HASTE = 16 << 10;
+  /** Which of the parts that are built already may be built again as one. */
+  public enum Joins {
+    NONE(0),
+
+    /** Those that take about a millisecond, since a search waits. */
+    QUICK(16 << 10),
+
+    ALL(Long.MAX_VALUE);
+
+    private final long mostBytes;
+
+    Joins(long mostBytes) {
+      this.mostBytes = mostBytes;
+    }
+  }
 
   /** Above any stored segment's. */
   private static final long FIRST_ID = 1L << 62;
@@ -83,7 +96,7 @@ public final class TailParts {
       List<TailEntry> entries,
       List<TailParts> earlier,
       long mostBytes,
-      boolean inHaste) {
+      Joins joins) {
     var built = new HashMap<Long, Part>();
     long end = entries.isEmpty() ? 0 : entries.getLast().change();
     for (TailParts each : earlier) {
@@ -105,7 +118,7 @@ public final class TailParts {
       }
     }
     if (!parts.isEmpty() && parts.getLast().piece == null) {
-      joinLast(parts, inHaste ? Math.min(LARGEST_IN_HASTE, mostBytes) : mostBytes);
+      joinLast(parts, Math.min(joins.mostBytes, mostBytes));
     }
     return new TailParts(parts);
   }

@@ -66,7 +66,13 @@ class LayersAgainstModelTest {
           change();
         } while (random.nextInt(4) == 0);
         parts =
-            TailParts.plan(shelf.spec(), all, tail, List.of(parts), 512 << 10, random.nextBoolean())
+            TailParts.plan(
+                    shelf.spec(),
+                    all,
+                    tail,
+                    List.of(parts),
+                    512 << 10,
+                    TailParts.Joins.values()[random.nextInt(3)])
                 .build(shelf.engine, all, tail, shelf::keep);
         List<Piece> pieces = Stream.concat(shelf.pieces.stream(), parts.pieces().stream()).toList();
         slice = shelf.engine.slice(shelf.spec(), all, pieces, shelf::open, slice, shelf::keep);

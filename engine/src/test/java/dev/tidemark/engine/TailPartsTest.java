@@ -44,7 +44,13 @@ class TailPartsTest extends EditingTest {
         }
         if (dice.nextBoolean()) {
           parts =
-              TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 4 << 10, dice.nextBoolean())
+              TailParts.plan(
+                      shelf.spec(),
+                      ALL,
+                      tail,
+                      List.of(parts),
+                      4 << 10,
+                      TailParts.Joins.values()[dice.nextInt(3)])
                   .build(shelf.engine, ALL, tail, shelf::keep);
           slice = shelf.sliceWith(parts, slice);
           assertThat(all(slice)).as("step %d", step).isEqualTo(all(sealed.slice()));
@@ -59,7 +65,7 @@ class TailPartsTest extends EditingTest {
     for (int row = 0; row < 1_000; row++) {
       tail.add(shelf.entry(("{\"id\":\"" + row + "\"}").getBytes(StandardCharsets.UTF_8), 0));
       parts =
-          TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 512 << 10, false)
+          TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 512 << 10, TailParts.Joins.ALL)
               .build(shelf.engine, ALL, tail, shelf::keep);
       assertThat(parts.pieces()).hasSizeLessThan(20);
     }
@@ -71,11 +77,12 @@ class TailPartsTest extends EditingTest {
       tail.add(shelf.entry(("{\"id\":\"" + row + "\"}").getBytes(StandardCharsets.UTF_8), 0));
     }
     TailParts parts =
-        TailParts.plan(shelf.spec(), ALL, tail, List.of(), 8 << 10, false)
+        TailParts.plan(shelf.spec(), ALL, tail, List.of(), 8 << 10, TailParts.Joins.ALL)
             .build(shelf.engine, ALL, tail, shelf::keep);
     flush(3);
     assertThat(
-            TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 8 << 10, false).unbuiltBytes())
+            TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 8 << 10, TailParts.Joins.ALL)
+                .unbuiltBytes())
         .isBetween(1L, 8L << 10);
   }
 

@@ -98,10 +98,9 @@ final class NodeMemory {
     bytes -= object.charge();
   }
 
-  /** {@code built} are the objects that the open makes from a tail. */
+  /** {@code built} are the objects that were made from its tail. */
   void opening(PinnedSnapshot<?> slice, List<StoredObject> built) {
-    built.forEach(this::loading);
-    loaded.addAll(built);
+
     ofTails.put(slice, built);
     use(built);
     use(slice.objects());

@@ -66,6 +66,7 @@ final class SimEngine {
 
   private final Set<StoredObject> tailParts = new HashSet<>();
 
+  private final Map<StoredObject, Set<Long>> changesInParts = new HashMap<>();
   private long files;
 
   /**
@@ -101,7 +102,14 @@ final class SimEngine {
   Piece tailPart(CollectionSpec spec, List<TailEntry> entries) {
     Content content = new Upload(new BuildRules(spec, 0, 0, 0)).segment(SimLines.kept(entries));
     tailParts.addAll(content.objects());
+    changesInParts.put(
+        content.rows(), entries.stream().map(TailEntry::change).collect(Collectors.toSet()));
     return Piece.whole(new Segment(Long.MAX_VALUE - files, 0, Segment.Origin.GATHER, content));
+  }
+
+  /** The entries that a {@link #tailPart} was built from. */
+  Set<Long> changesOf(Piece part) {
+    return Objects.requireNonNull(changesInParts.get(part.content().rows()));
   }
 
   boolean isOfTail(StoredObject object) {

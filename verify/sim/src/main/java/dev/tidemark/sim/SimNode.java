@@ -9,13 +9,16 @@ import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Lease;
+import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.sim.SimEngine.View;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shell around the production view keeper and entry. */
@@ -240,17 +244,58 @@ final class SimNode extends Peer {
     @Override
     public void open(PinnedSnapshot<View> slice) {
       List<TailEntry> entries = TailEntry.cutTo(slice.id().shards(), slice.entries());
-      if (entries.isEmpty()) {
-        open(slice, List.of());
+      long partBytes = TailSizes.partBytes(info.budgetBytes());
+      // It joins all into one part for as long as they make a small one.
+      boolean joins = !slice.isCramped() && TailEntries.of(entries).heapBytes() <= partBytes;
+      List<Piece> kept = joins ? List.of() : reusable(slice, entries);
+      List<TailEntry> fresh =
+          entries.stream()
+              .filter(
+                  entry ->
+                      kept.stream()
+                          .noneMatch(part -> sim.engine.changesOf(part).contains(entry.change())))
+              .toList();
+      if (fresh.isEmpty()) {
+        open(slice, kept);
       } else {
-        post(() -> build(slice, sim.engine.tailPart(slice.spec(), entries)));
+        post(() -> build(slice, kept, fresh, partBytes));
       }
     }
 
-    private void build(PinnedSnapshot<View> slice, Piece part) {
+    private List<Piece> reusable(PinnedSnapshot<View> slice, List<TailEntry> entries) {
+      var left = new HashSet<>(entries.stream().map(TailEntry::change).toList());
+      var kept = new ArrayList<Piece>();
+      for (View earlier :
+          Stream.of(keeper.predecessor(slice), keeper.lender(slice))
+              .filter(Objects::nonNull)
+              .toList()) {
+        for (Piece part : earlier.tail()) {
+          if (left.containsAll(sim.engine.changesOf(part))) {
+            left.removeAll(sim.engine.changesOf(part));
+            kept.add(part);
+          }
+        }
+      }
+      return kept;
+    }
+
+    private void build(
+        PinnedSnapshot<View> slice, List<Piece> kept, List<TailEntry> fresh, long partBytes) {
+      if (fresh.isEmpty()) {
+        open(slice, kept);
+        return;
+      }
+      List<TailEntry> first = TailEntry.firstOf(fresh, partBytes);
+      Piece part = sim.engine.tailPart(slice.spec(), first);
       if (keeper.tryCharge(part.content().charge())) {
+        part.content().objects().forEach(memory::loading);
+        part.content().objects().forEach(memory::loaded);
         keeper.built(slice, part);
-        open(slice, List.of(part));
+        build(
+            slice,
+            Stream.concat(kept.stream(), Stream.of(part)).toList(),
+            fresh.subList(first.size(), fresh.size()),
+            partBytes);
       } else {
         keeper.openFailed(slice, null, "no room for its tail");
       }

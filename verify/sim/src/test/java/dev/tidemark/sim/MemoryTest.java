@@ -639,6 +639,30 @@ class MemoryTest extends Script {
   }
 
   @Test
+  void aFullNodeCanBeEmptiedWhenSmallWritesGoToTheTail() {
+    sim.client.appends = true;
+    aFullNodeCanBeEmptiedByABurstOfDeletes(128, false);
+  }
+
+  @Test
+  @KnownBug(id = "TAIL-13", fails = "DEADLINE")
+  void aLostCopyNeedsRoomOnlyForTheLiveRowsOfItsTail() {
+    sim.client.appends = true;
+    cluster(1, 256 * MB);
+    collection(SHOP, 1, 1, 0);
+    sim.workers.forEach(worker -> worker.failures = 1);
+    for (int count = 0; count < 300; count++) {
+      served(SHOP, saved(write(SHOP, IntStream.of(1), 100_000)), SECOND);
+    }
+    holderOf(0).kill();
+    SimNode small = sim.addNode(8 * MB);
+    sim.workers.forEach(worker -> worker.failures = 0);
+
+    until(120 * SECOND, "a new copy", () -> small.memory().bytes() > 0);
+    assertThat(answerAt(small)).isPositive();
+  }
+
+  @Test
   void theStoreEndsUpWithOnlyTheFilesInUse() {
     cluster(2, GB);
     collection(SHOP, 4, 2, MB);

@@ -72,7 +72,9 @@ abstract class Script {
   /** Runs until current has the seal, and returns how long that took. */
   long served(String collection, long seal, long limitMs) {
     return until(
-        limitMs, "seal " + seal + " to be served", () -> current(collection).through() >= seal);
+        limitMs,
+        "seal " + seal + " to be served",
+        () -> sim.state(collection).served().through() >= seal);
   }
 
   void keepWriting(long gapMs, String... collections) {

@@ -168,6 +168,7 @@ final class Extensions<S> implements SliceOwner<S> {
     var extension = new PinnedSnapshot<>(this, base, nowMs);
     extension.include(tail.entries.between(base, base.version.tail().flushed(), length), length);
     extension.awaited = awaited;
+    extension.cramped = !tail.hasAmpleRoom() || retryAtMs != Long.MIN_VALUE;
     extension.base = below(length);
     extension.lender = open.size() > 1 ? open.getLast() : tail.longestLike(base);
     base.references.acquire();

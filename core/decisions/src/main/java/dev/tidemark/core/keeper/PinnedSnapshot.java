@@ -92,6 +92,8 @@ public final class PinnedSnapshot<S> {
   /** Whether a search has asked for it to be opened. */
   boolean awaited;
 
+  boolean cramped;
+
   /** Set before it is published to searches, unless it is an extension itself. */
   @Nullable Extensions<S> extensions;
 
@@ -173,6 +175,14 @@ public final class PinnedSnapshot<S> {
   /** While it opens: whether a search waits, so that work which can be put off should be. */
   public boolean isAwaited() {
     return awaited;
+  }
+
+  /**
+   * While it opens: whether the node has no room to spare. The planner keeps room only for what is
+   * new, so nothing that is built already may then be built again.
+   */
+  public boolean isCramped() {
+    return cramped;
   }
 
   public CollectionSpec spec() {

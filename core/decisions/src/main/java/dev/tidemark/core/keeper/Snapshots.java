@@ -278,6 +278,7 @@ final class Snapshots<S> implements SliceOwner<S> {
       snapshot.patchedSegments.or(snapshot.base.patchedSegments);
     }
     // No room is kept for building the entries that a seal overtakes a second time.
+    snapshot.cramped = !collection.tail.hasAmpleRoom();
     snapshot.lender = span.hasEntries() ? collection.tail.longestLike(snapshot) : null;
     if (snapshot.lender != null) {
       snapshot.patchedSegments.or(

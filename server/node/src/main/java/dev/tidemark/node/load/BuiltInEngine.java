@@ -84,7 +84,9 @@ final class BuiltInEngine implements ServingEngine {
             snapshot.entries(),
             List.of(tailOf(base), tailOf(lender)),
             partBytes,
-            snapshot.isAwaited());
+            snapshot.isCramped()
+                ? TailParts.Joins.NONE
+                : snapshot.isAwaited() ? TailParts.Joins.QUICK : TailParts.Joins.ALL);
     Executor lane = laneOf(snapshot, tail, previous);
     PatchStore paced =
         (piece, objects) -> {

@@ -23,7 +23,10 @@ import java.util.Objects;
  * only that they take no more.
  */
 public final class TailCharge {
-  /** A measurement is worth a record if it corrects the charge by one part in so many. */
+  /**
+   * A measurement is worth a record if it raises the charge, or lowers it by one part in so many.
+   * It is rounded up by half of that.
+   */
   private static final int WORTH_RECORDING = 8;
 
   /** A row has a place in each column, with a value or without. */
@@ -189,10 +192,12 @@ public final class TailCharge {
     long error = built.bytes() + withSegment(unbuilt) - charge;
     if (estimated == 0
         || built.reach() < last.measure.through()
-        || Math.abs(error) * WORTH_RECORDING < charge) {
+        || (error <= 0 && -error * WORTH_RECORDING < charge)) {
       return false;
     }
-    var measure = new Tail.Measure(shards, built.reach(), (double) built.bytes() / estimated);
+    var measure =
+        new Tail.Measure(
+            shards, built.reach(), (1 + 0.5 / WORTH_RECORDING) * built.bytes() / estimated);
     collection.record(new CatalogRecord.TailMeasured(collection.name(), measure));
     return true;
   }
