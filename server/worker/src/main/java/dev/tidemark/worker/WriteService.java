@@ -29,7 +29,7 @@ final class WriteService implements AutoCloseable {
 
   private final Threads threads = new Threads();
   private final Sealer<SealSteps.Request, SealSteps.Parsed> sealer;
-  private final CatalogClient catalog;
+
   private final ExternalChanges external;
   private final Wire wire;
   private final SealSteps steps;
@@ -48,7 +48,7 @@ final class WriteService implements AutoCloseable {
     this.steps = new SealSteps(wire, catalog, courier, builder, threads.executor());
     this.sealer = new Sealer<>(steps);
     this.external = new ExternalChanges(catalog, builder, heapBytes / 8);
-    this.catalog = catalog;
+
     this.wire = wire;
     this.bodies = new ArrivingBodies(heapBytes / 8, steps::prepare);
     this.metrics = metrics;

@@ -128,6 +128,18 @@ class ChurnTest extends Script {
   }
 
   @Test
+  void anOnlyCopyThatCannotLoadItsFlushIsMadeAgainElsewhere() {
+    sim.client.appends = true;
+    cluster(2, GB);
+    collection(SHOP, 4, 1, 0);
+    SimNode sick = holderOf(0);
+    sick.hangsOn = _ -> true;
+    served(SHOP, seal(SHOP), SECOND);
+    until(60 * SECOND, "its copy to move", () -> !holderOf(0).equals(sick));
+    settle();
+  }
+
+  @Test
   void anOnlyCopyWhoseLoadsAllHangIsMadeAgainElsewhere() {
     cluster(2, GB);
     collection(SHOP, 4, 1, MB);

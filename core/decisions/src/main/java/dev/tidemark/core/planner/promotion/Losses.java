@@ -268,7 +268,10 @@ public final class Losses {
     if (!stallsShard(change::objectsFor)) {
       return;
     }
-    if (!isRecomputable(change)) {
+    // A flush is all that small writes give a node to load. If it came and went, a copy that can
+    // load
+    // nothing would never be replaced (ChurnTest).
+    if (!isRecomputable(change) || change.flushesTail()) {
       // Nodes stop reporting what they are no longer to load. A loss that was given back at once
       // never grew old enough to be mended, for as long as another collection waited (LossesTest).
       boolean awaitsRestore =
