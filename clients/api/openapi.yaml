@@ -1749,6 +1749,11 @@ components:
         edit_count: {description: Patches and writes with a revision or a condition., type: integer}
         no_settled_revisions: {description: True if it is known that no row but an edit has a revision., type: boolean}
         patch_bytes: {description: 'About what the values of its patches and conditional writes take once they are rows, or 0 if it has none. Give it only if `large_rows` leaves out no row. Without it, patches are given room for the worst case.', type: integer}
+        patches:
+          description: Present if it has nothing but patches that name no text or vector field. Without it, those are given room as whole rows.
+          type: object
+          required: [layer_bytes, unpruned_bytes, revised]
+          properties: {layer_bytes: {type: integer}, unpruned_bytes: {type: integer}, revised: {type: boolean}}
         large_rows:
           description: Its rows of 8 KiB or more, or of twice its average and at least 64 bytes, by the power of two that their size has reached. A keyword that they share counts once. A patch is given room by them.
           type: array

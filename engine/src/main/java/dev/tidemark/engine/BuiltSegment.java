@@ -8,6 +8,7 @@ import dev.tidemark.model.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's objects that are not uploaded yet. See {@link SegmentFile}. Large ones last only as
@@ -21,6 +22,7 @@ public record BuiltSegment(
     boolean noSettledRevisions,
     List<LargeRows> largeRows,
     long patchBytes,
+    Content.@Nullable Patches patches,
     ByteBuffer rows,
     List<BuiltIndex> indexes) {
 
@@ -36,7 +38,8 @@ public record BuiltSegment(
         noSettledRevisions,
         largeRows,
         patchBytes,
-        null);
+        null,
+        patches);
   }
 
   /** Its content, given that its objects lie end to end from {@code offset} of {@code file}. */

@@ -210,6 +210,10 @@ final class ChangeVerifier {
             && isPossible(content.patchBytes(), rows),
         "%s cannot have the large rows or patch bytes that the change says",
         object.id());
+    require(
+        content.patches() == null || content.patches().equals(PatchSegments.describe(rows, spec)),
+        "%s does not have the column patches that the change says",
+        object.id());
     return rows;
   }
 

@@ -100,7 +100,7 @@ final class PatchedRows {
     if (from == entries.size()) {
       return null;
     }
-    entries = from == 0 ? entries : entries.subList(from, entries.size());
+    entries = entries.subList(from, entries.size() - (hasLostLastWrite(entries) ? 1 : 0));
     long anchor = entries.getFirst().rows().piece().id();
     Entry outcome =
         RowHistory.lastDecides(entries) && !entries.getLast().isBuiltHere()
@@ -110,6 +110,15 @@ final class PatchedRows {
       foundAnchors.add(anchor);
     }
     return outcome;
+  }
+
+  /**
+   * Whether a patched row is numbered by an ignored patch that has since been pruned. It would hide
+   * the row that a compaction stores for it ({@code AgainstModelTest}).
+   */
+  private static boolean hasLostLastWrite(List<Entry> entries) {
+    Entry last = entries.getLast();
+    return owns(last.rows()) && entries.get(entries.size() - 2).seal() < last.seal();
   }
 
   /** A patched row that has been hidden is never shown again, since its anchor may be forgotten. */

@@ -52,10 +52,10 @@ final class RowConverter implements RowMerge.Sink {
   private final Map<String, Integer> places = new HashMap<>();
 
   private final List<Taken> taken = new ArrayList<>();
-  private final SegmentCutter cutter;
+  private final PatchSegments.Cutter cutter;
   private long takenBytes;
 
-  RowConverter(CollectionSpec from, CollectionSpec to, SegmentCutter cutter) {
+  RowConverter(CollectionSpec from, CollectionSpec to, PatchSegments.Cutter cutter) {
     this.cutter = cutter;
     this.to = to;
     this.sameFields = from.fields().equals(to.fields());

@@ -66,8 +66,9 @@ final class RowMerge {
   /**
    * Passes on what must stay of the rows of {@code inputs}, in order and with their seal numbers.
    *
-   * @param context all other pieces of their shards. With it edits are settled, rows that it hides
-   *     are left out, and so is a delete if none of it holds the id.
+   * @param context all other pieces of their shards. With it edits are settled, or {@linkplain
+   *     PatchPruning pruned} if they are column patches of its rows. Rows that it hides are left
+   *     out, and so is a delete if none of it holds the id.
    */
   void survivors(List<Piece> inputs, @Nullable List<Piece> context, Sink sink) throws IOException {
     ShardSet shards = shardsOf(inputs);
@@ -149,6 +150,13 @@ final class RowMerge {
     if (onlyHides(entries)) {
       return read(walk, last);
     }
+    if (areReplaced(entries)) {
+      return null;
+    }
+    Optional<List<Step>> patches = PatchPruning.of(entries, parser);
+    if (patches.isPresent()) {
+      return patches.get().isEmpty() ? null : Step.pack(walk.shard(), walk.id(), patches.get());
+    }
     var history = new RowHistory(entries, parser);
     boolean alone = areInputs(entries);
     long now = Math.max(1, rules.age());
@@ -182,6 +190,25 @@ final class RowMerge {
         && entries.stream().filter(Entry::leads).count() == 1;
   }
 
+  /**
+   * Whether a later row elsewhere leaves nothing of the inputs' writes, not even a revision. They
+   * can then go without that row being copied here for the sake of its patches.
+   */
+  private static boolean areReplaced(List<Entry> entries) {
+    for (Entry entry : entries.reversed()) {
+      if (entry.leads()) {
+        return false;
+      }
+      if (!entry.mark().isEdit()) {
+        return entry.isSettled()
+            || Write.allOf(entries).stream()
+                .filter(write -> write.seal() < entry.seal())
+                .allMatch(write -> write.mark().revision() == Edit.NO_REVISION);
+      }
+    }
+    return false;
+  }
+
   private SealedRow read(IdWalk walk, Entry entry) {
     return entry.rows().read(walk.shard(), entry.row(), walk.id(), parser);
   }
@@ -201,6 +228,9 @@ final class RowMerge {
 
   /** The average row of the segment of the id's last whole row, or of its last write. */
   private static long bytesOf(List<Entry> entries, SealedRow kept) {
+    if (kept.mark().kind() == RowMark.Kind.STEPS) {
+      return SegmentBuilder.rawBytes(kept);
+    }
     int from = entries.size() - 1;
     while (from > 0 && !kept.isDelete() && entries.get(from).isDelete()) {
       from--;
@@ -210,7 +240,7 @@ final class RowMerge {
     for (int i = 0; i < content.indexes().size(); i++) {
       length += content.indexes().get(i).object().length();
     }
-    return Math.max(length / content.rowCount(), kept.steps().length);
+    return length / content.rowCount();
   }
 
   /**

@@ -81,7 +81,7 @@ public final class SegmentBuilder {
               SealRows.of(batch, rules.keepingDeletes(rules.keepsDeletes() && engine.takesEdits()));
           // A delete by filter stores its filter once. Counted for each row, a long one had the
           // seal cut into a hundred segments, each with a copy (RewriteSizeTest).
-          return sealInRuns(
+          return sealApart(
               rows, RepeatedSteps.areAll(rows) ? row -> row.id().length : SegmentBuilder::rawBytes);
         });
   }
@@ -94,7 +94,13 @@ public final class SegmentBuilder {
 
   /** The outputs of a {@link Change.Flush}. */
   public List<BuiltSegment> flush(List<TailEntry> entries) {
-    return sealInRuns(TailRows.of(engine, spec, entries), SegmentBuilder::rawBytes);
+    return sealApart(TailRows.of(engine, spec, entries), SegmentBuilder::rawBytes);
+  }
+
+  private List<BuiltSegment> sealApart(List<SealedRow> rows, ToLongFunction<SealedRow> size) {
+    return PatchSegments.apart(spec, rows).stream()
+        .flatMap(alike -> sealInRuns(alike, size).stream())
+        .toList();
   }
 
   /**
@@ -158,9 +164,7 @@ public final class SegmentBuilder {
       List<Piece> inputs, @Nullable List<Piece> context, ObjectSource source, Outputs outputs)
       throws IOException {
     var merge = new RowMerge(engine, rules, source);
-    var cutter =
-        new SegmentCutter(
-            rows -> build(rows, false, merge), rules, rules.maxSegmentBytes(), outputs);
+    var cutter = cutter(rows -> build(rows, false, merge), rules.maxSegmentBytes(), outputs);
     merge.survivors(inputs, context, cutter);
     cutter.finish();
   }
@@ -192,8 +196,7 @@ public final class SegmentBuilder {
       Outputs outputs)
       throws IOException {
     var merge = new RowMerge(engine, rules, source);
-    var cutter =
-        new SegmentCutter(rows -> build(rows, true, merge), rules, spanningLimit(), outputs);
+    var cutter = cutter(rows -> build(rows, true, merge), spanningLimit(), outputs);
     List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
     List<PieceRows> rows = merge.openInParts(earlier, FilterFold.shardsOf(deletes, pieces));
     merge.survivors(
@@ -221,8 +224,16 @@ public final class SegmentBuilder {
   }
 
   RowConverter converter(CollectionSpec from, boolean urgent, Outputs outputs) {
-    var cutter = new SegmentCutter(rows -> build(rows, urgent), rules, spanningLimit(), outputs);
-    return new RowConverter(from, spec, cutter);
+    return new RowConverter(
+        from, spec, cutter(rows -> build(rows, urgent), spanningLimit(), outputs));
+  }
+
+  private PatchSegments.Cutter cutter(
+      Function<List<SealedRow>, BuiltSegment> build, long spanningLimit, Outputs outputs) {
+    return new PatchSegments.Cutter(
+        new SegmentCutter(build, rules, spanningLimit, outputs),
+        new SegmentCutter(build, rules, spanningLimit, outputs),
+        new RowParser(spec));
   }
 
   /** The index of a {@link Change.Swap}, with the settings that the rules want. */
@@ -356,6 +367,7 @@ public final class SegmentBuilder {
         rows.stream().noneMatch(row -> row.mark().isSettledRevision()),
         RowSizes.largeAmong(rows, indexed, object.remaining(), length),
         PatchSizes.of(rows, spec, sample -> build(sample, true).length()),
+        PatchSegments.describe(rows, spec),
         object,
         List.copyOf(indexes));
   }

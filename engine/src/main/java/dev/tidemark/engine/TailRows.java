@@ -57,7 +57,7 @@ public final class TailRows {
       rows++;
       deletes += row.delete() ? 1 : 0;
       edits += row.edit().isNone() ? 0 : 1;
-      patches += row.edit().readsRow() && !row.delete() ? 1 : 0;
+      patches += row.edit().readsRow() && !row.delete() && !LayerSizes.isColumnPatch(row) ? 1 : 0;
     }
 
     ShardLines of(int shard) {

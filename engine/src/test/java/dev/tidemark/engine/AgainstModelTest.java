@@ -11,8 +11,11 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailEntry;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -120,7 +123,8 @@ class AgainstModelTest {
   private void change() throws IOException {
     switch (shelf.pieces.isEmpty() ? 0 : random.nextInt(9)) {
       case 8 -> compactBehindASeal();
-      case 0, 1, 2 -> seal();
+      case 0, 1 -> seal();
+      case 2 -> flush();
       case 3 -> shelf.compact(_ -> random.nextBoolean(), someShards(), random.nextBoolean());
       case 4 ->
           shelf.compact(
@@ -140,15 +144,33 @@ class AgainstModelTest {
   }
 
   private List<Segment> seal() {
+    return shelf.seal(written());
+  }
+
+  private void flush() {
+    var entries = new ArrayList<TailEntry>();
+    for (int left = 1 + random.nextInt(4); left > 0; left--) {
+      var body = new ByteArrayOutputStream();
+      for (Row row : written()) {
+        body.writeBytes(row.line());
+        body.write('\n');
+      }
+      entries.add(shelf.entry(body.toByteArray(), 0));
+    }
+    shelf.add(shelf.upload(shelf.builder().flush(entries)), Segment.Origin.GATHER);
+  }
+
+  private List<Row> written() {
     int size = 1 + random.nextInt(random.nextBoolean() ? 3 : batchRows);
     List<Row> batch =
-        switch (edits ? random.nextInt(4) : 0) {
+        switch (edits ? random.nextInt(5) : 0) {
           case 0 -> samples.batch(size);
-          case 1 -> samples.columnPatches(size, true);
-          default -> samples.edits(size);
+case 1 -> samples.columnPatches(size, true);
+case 2 -> samples.feed(size);
+default -> samples.edits(size);
         };
     model.apply(batch);
-    return shelf.seal(batch);
+    return batch;
   }
 
   private ShardSet someShards() {

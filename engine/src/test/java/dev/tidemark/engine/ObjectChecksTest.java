@@ -79,7 +79,7 @@ class ObjectChecksTest extends ShelfTest {
     shelf.seal(rows("{'id':'twice','rev':2}"));
     Change built =
         compaction(shelf.upload(shelf.builder().compact(shelf.pieces, null, shelf::read)));
-    shelf.seal(rows("{'id':'twice','_patch':true,'rev':3}"));
+    shelf.seal(rows("{'id':'twice','_patch':true,'_revision':1,'rev':3}"));
 
     assertThatThrownBy(() -> verify(built)).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
   }

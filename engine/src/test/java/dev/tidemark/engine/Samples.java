@@ -55,6 +55,7 @@ final class Samples {
 
   private final SplittableRandom random;
   private final RowParser parser;
+  private final List<String> hot = new ArrayList<>();
   private final int ids;
   private long revisions;
 
@@ -103,6 +104,20 @@ final class Samples {
    */
   List<Row> columnPatches(int size, boolean arrays) {
     return Stream.generate(() -> columnPatch(arrays)).limit(size).toList();
+  }
+
+  /** Column patches, half of them of a few ids, and now and then another edit of those. */
+  List<Row> feed(int size) {
+    var lines = new ArrayList<Row>();
+    while (lines.size() < size) {
+      Row line = random.nextInt(4 * size) == 0 ? edit(row()) : columnPatch(true);
+      if (hot.size() < 4) {
+        hot.add(line.id());
+      }
+      String id = random.nextBoolean() ? hot.get(random.nextInt(hot.size())) : line.id();
+      lines.add(new Row(id, line.delete(), line.values(), line.edit()));
+    }
+    return lines;
   }
 
   private Row columnPatch(boolean arrays) {

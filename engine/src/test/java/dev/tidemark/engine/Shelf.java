@@ -57,7 +57,7 @@ final class Shelf implements AutoCloseable {
   }
 
   SegmentBuilder builder() {
-    boolean edits = pieces.stream().anyMatch(piece -> piece.content().editCount() > 0);
+    boolean edits = pieces.stream().map(Piece::content).anyMatch(Content::needsEarlierRows);
     return new SegmentBuilder(engine, rules.withEdits(edits));
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param patchBytes about what the values of its patches and conditional writes take once they are
  *     rows. A builder that gives it has left out no large row.
  * @param summarizes null unless it {@link #isSummary}
+ * @param patches null unless it {@link #isOfPatches}
  */
 public record Content(
     ShardSet shards,
@@ -32,7 +33,18 @@ public record Content(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noSettledRevisions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LargeRows> largeRows,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long patchBytes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Basis summarizes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Basis summarizes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patches patches) {
+  /**
+   * What a <em>patch segment</em> says of itself. It has nothing but {@linkplain ColumnPatches
+   * column patches}, which stay beside their rows until those are rewritten.
+   *
+   * @param layerBytes the most that they add to a copy's layers
+   * @param unprunedBytes the length of those that no compaction has compared with their rows
+   * @param revised whether any has a revision
+   */
+  public record Patches(long layerBytes, long unprunedBytes, boolean revised) {}
+
   /**
    * What a summary was made from, by which the planner tells when it is out of date.
    *
@@ -53,6 +65,32 @@ public record Content(
       List<Index> indexes,
       int editCount) {
     this(shards, rowCount, deleteCount, rows, indexes, editCount, false, List.of(), null);
+  }
+
+  /** One that is no patch segment. */
+  public Content(
+      ShardSet shards,
+      int rowCount,
+      int deleteCount,
+      StoredObject rows,
+      List<Index> indexes,
+      int editCount,
+      boolean noSettledRevisions,
+      List<LargeRows> largeRows,
+      @Nullable Long patchBytes,
+      @Nullable Basis summarizes) {
+    this(
+        shards,
+        rowCount,
+        deleteCount,
+        rows,
+        indexes,
+        editCount,
+        noSettledRevisions,
+        largeRows,
+        patchBytes,
+        summarizes,
+        null);
   }
 
   /** One whose builder does not give its {@link #patchBytes}. */
@@ -97,6 +135,20 @@ public record Content(
   @JsonIgnore
   public boolean isSummary() {
     return summarizes != null;
+  }
+
+  /** Whether it is a {@linkplain Patches patch segment}. */
+  @JsonIgnore
+  public boolean isOfPatches() {
+    return patches != null;
+  }
+
+  /**
+   * Whether an edit of it that lies between two rows of one id may need the first. A column patch
+   * without a revision leaves nothing that outlasts the second.
+   */
+  public boolean needsEarlierRows() {
+    return patches == null ? editCount > 0 : patches.revised();
   }
 
   /** Whether it is known which of its rows are large. */
@@ -163,7 +215,8 @@ public record Content(
         noSettledRevisions,
         largeRows,
         patchBytes,
-        summarizes);
+        summarizes,
+        patches);
   }
 
   /** The same rows with {@code index} in place of any that the field has. */
@@ -183,6 +236,7 @@ public record Content(
         noSettledRevisions,
         largeRows,
         patchBytes,
-        null);
+        null,
+        patches);
   }
 }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * @param bytes JSON Lines, each with its line end. Never modified.
  * @param rows all its lines
  * @param edits those with a revision or a condition, and the patches
- * @param patches those from which a copy may have to build a whole row
+ * @param patches those from which a copy may have to build a whole row, which no column patch is
  */
 @SuppressWarnings("ArrayRecordComponent") // It compares its bytes itself.
 public record ShardLines(int shard, byte[] bytes, int rows, int deletes, int edits, int patches) {

@@ -76,7 +76,8 @@ public final class ParkedSlice {
             had.noSettledRevisions(),
             had.largeRows(),
             had.patchBytes(),
-            had.summarizes());
+            had.summarizes(),
+            had.patches());
     return new Piece(
         new Segment(segment.id(), segment.change(), segment.origin(), content), piece.shards());
   }

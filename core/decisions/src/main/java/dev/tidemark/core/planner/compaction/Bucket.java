@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *       byte is then rewritten again until its segment has grown by as much.
  * </ol>
  */
-abstract sealed class Bucket permits FreshBucket, GroupBucket {
+abstract sealed class Bucket permits FreshBucket, GroupBucket, PatchBucket {
   /** With tiers of so many segments, an imported row is compacted about twice. */
   static final int TIER = 32;
 
@@ -74,7 +74,7 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket {
   }
 
   boolean needsCleaning(Piece piece) {
-    return segments.isOrdered(piece) || isWasteful(piece);
+    return segments.isOrdered(piece) || segments.isToFold(piece) || isWasteful(piece);
   }
 
   boolean hasJob() {
@@ -118,9 +118,10 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket {
   /**
    * Says whether it found any.
    *
+   * @param least how many segments make a tier
    * @param leastIfFull how many segments make a tier if no more would fit in a run
    */
-  boolean takeTiers(int leastIfFull) {
+  boolean takeTiers(int least, int leastIfFull) {
     int before = runs.size();
     for (int from = 0; from < free.size(); ) {
       long largest = Math.max(Segments.TINY_BYTES, TIER_RATIO * segments.liveBytes(free.get(from)));
@@ -133,7 +134,7 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket {
         to += full ? 0 : 1;
       }
       List<Piece> tier = free.subList(from, to);
-      if (tier.size() >= (full ? leastIfFull : TIER) && add(List.copyOf(tier), false)) {
+      if (tier.size() >= (full ? leastIfFull : least) && add(List.copyOf(tier), false)) {
         tier.clear();
       } else {
         from = Math.max(to, from + 1);

@@ -43,6 +43,7 @@ record CompactionPolicy(List<Run> runs, int debt) {
           .flatMap(its -> alike(segments, its))
           .forEach(its -> buckets.add(new GroupBucket(segments, its)));
     }
+    segments.patches.forEach(its -> buckets.add(new PatchBucket(segments, its)));
     var runs = new ArrayList<Run>();
     buckets.forEach(bucket -> runs.addAll(bucket.choose()));
     if (segments.pressure.isDemand()) {

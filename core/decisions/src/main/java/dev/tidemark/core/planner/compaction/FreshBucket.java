@@ -68,7 +68,7 @@ final class FreshBucket extends Bucket {
   @Override
   List<Run> choose() {
     // A full run is split once whenever that is, so even a pair gains nothing by waiting.
-    takeTiers(2);
+    takeTiers(TIER, 2);
     boolean busy = takeDue() || hasJob();
     if (busy || !splitIfLarge()) {
       List<Piece> run = eagerRun(maxSpanningBytes, tight ? GROWTH : FRESH_GROWTH);
@@ -119,10 +119,9 @@ final class FreshBucket extends Bucket {
     return (!soonRewrittenAnyway || segments.pressure.isLastResort()) && segments.isWasteful(piece);
   }
 
-  /** It is only in the log, which is getting full. */
   @Override
   boolean isUnfinished(Piece piece) {
-    return segments.situation.conditions().logDue() && piece.content().loggedBytes() > 0;
+    return segments.isDueFromLog(piece);
   }
 
   @Override
@@ -149,6 +148,14 @@ final class FreshBucket extends Bucket {
   }
 
   private Run split(List<Piece> inputs, boolean eager) {
-    return Run.split(inputs, segments.partsOf(inputs), eager);
+    Run split = Run.split(inputs, segments.partsOf(inputs), eager);
+    boolean folds =
+        inputs.stream()
+            .anyMatch(it -> segments.isToFold(it) || (segments.isOrdered(it) && hasPatches()));
+    return folds ? split.cleaning(hiddenBytes(inputs)) : split;
+  }
+
+  private boolean hasPatches() {
+    return !segments.patches.isEmpty();
   }
 }

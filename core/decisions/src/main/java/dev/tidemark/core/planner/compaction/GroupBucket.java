@@ -17,7 +17,7 @@ final class GroupBucket extends Bucket {
   List<Run> choose() {
     boolean busy = hasJob();
     busy |= takeDue();
-    busy |= takeTiers(TIER_RATIO);
+    busy |= takeTiers(TIER, TIER_RATIO);
     if (!busy) {
       // Each segment has its overhead, and waste that is too little to be reported.
       double growth = segments.pressure.isDemand() ? 1 : GROWTH;

@@ -8,9 +8,13 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,11 @@ public final class Segments {
 
   final Situation situation;
   final Pressure pressure;
+
+  /** Those of rows. The patch segments are apart. */
   final List<Piece> pieces;
+
+  final List<StoredPatches> patches;
 
   /** The runs of shards that are on the same nodes, and those cut to size. */
   final List<ShardSet> nodeRuns;
@@ -34,6 +42,7 @@ public final class Segments {
 
   private final Set<Long> taken;
   private final Set<Long> stuck;
+  private final Set<Long> toFold = new HashSet<>();
   private final Map<Long, ReplicaReport.Waste> waste;
   private final Map<Long, Cut> finest;
   private final boolean keepsSettings;
@@ -62,10 +71,20 @@ public final class Segments {
     this.keepsSettings = keepsSettings;
     this.rewrittenInVain = rewrittenInVain;
     pressure = situation.conditions().pressure();
-    pieces = situation.state().current().rowPieces();
+    List<Piece> all = situation.state().current().rowPieces();
+    pieces = all.stream().filter(piece -> !piece.content().isOfPatches()).toList();
     nodeRuns = Groups.byNodes(situation.state());
     groups = Groups.bySize(nodeRuns, pieces, situation.rules().maxSpanningBytes());
     maxRunBytes = maxRunBytes(situation.rules().maxSegmentBytes());
+    var byGroup = new LinkedHashMap<ShardSet, List<Piece>>();
+    for (Piece piece : all) {
+      if (piece.content().isOfPatches()) {
+        ShardSet group = Objects.requireNonNullElse(containing(groups, piece), ShardSet.EMPTY);
+        byGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(piece);
+      }
+    }
+    patches = byGroup.values().stream().map(its -> new StoredPatches(this, its)).toList();
+    patches.forEach(each -> each.rowsToFold().forEach(piece -> toFold.add(piece.id())));
   }
 
   /** A run's rows are a little less than the largest segment, which is charged more than that. */
@@ -114,6 +133,24 @@ public final class Segments {
   /** Whether no rewrite of it has found room, and no user has ordered one. */
   boolean isLeftAlone(Piece piece) {
     return finest.get(piece.id()) == Cut.NEVER && !isOrdered(piece);
+  }
+
+  boolean canBeRewritten(Piece piece) {
+    return !isLeftAlone(piece) && !stuck.contains(piece.id());
+  }
+
+  boolean wasRewrittenInVain(Piece piece) {
+    return rewrittenInVain.test(piece);
+  }
+
+  /** Whether its rows are due to take in their {@link StoredPatches}. */
+  boolean isToFold(Piece piece) {
+    return toFold.contains(piece.id());
+  }
+
+  /** Whether it is only in the log, which is getting full. */
+  boolean isDueFromLog(Piece piece) {
+    return situation.conditions().logDue() && piece.content().loggedBytes() > 0;
   }
 
   boolean canSplit(List<Piece> inputs) {

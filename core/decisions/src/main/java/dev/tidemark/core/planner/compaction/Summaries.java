@@ -110,7 +110,8 @@ final class Summaries {
     long rows = 0;
     boolean rolling = false;
     for (Piece piece : state.current().pieces()) {
-      rows += piece.content().rowCount() - piece.content().deleteCount();
+      Content content = piece.content();
+      rows += content.isOfPatches() ? 0 : content.rowCount() - content.deleteCount();
       rolling |= !piece.content().indexes().stream().allMatch(spec::wants);
     }
     long settings = rolling ? 0 : spec.definition().indexesDigest();
@@ -119,7 +120,7 @@ final class Summaries {
 
   private static long rowsBefore(CollectionState state, Piece summary) {
     return state.current().pieces().stream()
-        .filter(piece -> piece.id() < summary.id())
+        .filter(piece -> piece.id() < summary.id() && !piece.content().isOfPatches())
         .mapToLong(piece -> piece.content().rowCount())
         .sum();
   }

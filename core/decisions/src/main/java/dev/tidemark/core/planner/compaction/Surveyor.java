@@ -265,7 +265,7 @@ final class Surveyor {
     }
     Predicate<Long> isGone =
         id -> state.current().piece(id).isEmpty() && state.newest().piece(id).isEmpty();
-    waste.keySet().removeIf(isGone);
+    waste.keySet().removeIf(isGone.or(id -> isOfPatches(state, id)));
     dropped.keySet().removeIf(isGone);
     plannedFor.keySet().removeIf(isGone);
     besideEdits.keySet().removeIf(isGone);
@@ -279,6 +279,18 @@ final class Surveyor {
     }
     coarser.keySet().removeIf(isGone);
     coarser.values().removeIf(its -> its.room() <= now.room());
+  }
+
+  /** Nodes report such a segment's rows as hidden, since none of them is live. */
+  private static boolean isOfPatches(CollectionState state, long segment) {
+    return state.current().piece(segment).filter(it -> it.content().isOfPatches()).isPresent();
+  }
+
+  private static boolean editsNeedEarlierRows(CollectionState state) {
+    return state.overtaken().stream().anyMatch(TailEntry::hasEdits)
+        || state.current().pieces().stream()
+            .map(Piece::content)
+            .anyMatch(Content::needsEarlierRows);
   }
 
   private void remember(Situation now, Situation.Unfit unfit) {
@@ -331,7 +343,10 @@ final class Surveyor {
       spec = spec.withIndex(kept.getKey(), kept.getValue());
     }
     return new Job.Compact(
-        now.rules().withSpec(spec).withMaxSegmentBytes(maxOutputBytes(segments, run)),
+        now.rules()
+            .withSpec(spec)
+            .withEdits(editsNeedEarlierRows(now.state()))
+            .withMaxSegmentBytes(maxOutputBytes(segments, run)),
         run.inputs(),
         context,
         run.parts(),

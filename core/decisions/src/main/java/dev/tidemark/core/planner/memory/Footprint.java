@@ -9,6 +9,7 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ColumnPatches;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -350,20 +351,27 @@ public final class Footprint {
   }
 
   /**
-   * About what a copy's node will build from a seal's patches: a row for each, with what the patch
-   * adds. Its reports correct that.
+   * About what a copy's node will build from a seal's patches: layers for the column patches, and
+   * for each other a row with what the patch adds. Its reports correct that.
    */
   private long patchEstimate(
       List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
     double patches = 0;
     double added = 0;
+    long layers = 0;
     for (Content content : contents) {
+      Content.Patches columns = content.patches();
+      if (columns != null && content.shards().intersects(inNewestSpec(placed))) {
+        layers += columns.layerBytes();
+      }
       double its = patchesIn(content, placed);
       patches += its;
       added +=
           its == 0 ? 0 : PatchedSizes.addedBy(content) * (its / PatchedSizes.patchesIn(content));
     }
-    return Math.max(patchedRows(patches, placed, wanted), patchedInTail(patches)) + (long) added;
+    return Math.max(patchedRows(patches, placed, wanted), patchedInTail(patches))
+        + (long) added
+        + ColumnPatches.charge(layers, collection.state().newest().pieces().size());
   }
 
   /**

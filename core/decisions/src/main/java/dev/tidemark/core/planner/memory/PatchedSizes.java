@@ -19,9 +19,12 @@ final class PatchedSizes {
 
   private PatchedSizes() {}
 
-  /** How many rows its nodes may have to build. A whole row with a revision is not among them. */
+  /**
+   * How many rows its nodes may have to build. A whole row with a revision needs none, and nor does
+   * a column patch.
+   */
   static int patchesIn(Content content) {
-    return Objects.equals(content.patchBytes(), 0L)
+    return content.isOfPatches() || Objects.equals(content.patchBytes(), 0L)
         ? 0
         : Math.min(content.editCount(), content.rowCount() - content.deleteCount());
   }

@@ -1,0 +1,112 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps column patches in segments of their own, so that they can be merged without moving any row.
+ * See {@link Content.Patches}.
+ */
+final class PatchSegments {
+  /** Cuts a stream of rows into segments of each kind. */
+  record Cutter(SegmentCutter rows, SegmentCutter patches, RowParser parser)
+      implements RowMerge.Sink {
+    @Override
+    public void accept(SealedRow row, long bytes) throws IOException {
+      boolean onlyPatches =
+          row.steps().length > 0
+              && startOfPatches(Step.unpack(row.steps(), row.seal()), parser) == 0;
+      (onlyPatches ? patches : rows).accept(row, bytes);
+    }
+
+    /** As {@link SegmentCutter#finish}. */
+    void finish() throws IOException {
+      rows.finish();
+      patches.finish();
+    }
+  }
+
+  private PatchSegments() {}
+
+  private static boolean isColumnPatch(Step step, RowParser parser) {
+    return !step.deletes() && LayerSizes.isColumnPatch(parser.storedLine(step.line()));
+  }
+
+  /**
+   * Parts new rows into the others and the patches. An id that was written whole and then patched
+   * by later changes is in both, so that its row is stored as a row.
+   */
+  static List<List<SealedRow>> apart(CollectionSpec spec, List<SealedRow> all) {
+    var parser = new RowParser(spec);
+    var rows = new ArrayList<SealedRow>(all.size());
+    var patches = new ArrayList<SealedRow>();
+    for (SealedRow row : all) {
+      List<Step> steps = row.steps().length == 0 ? List.of() : Step.unpack(row.steps(), row.seal());
+      int cut = startOfPatches(steps, parser);
+      if (cut == steps.size()) {
+        rows.add(row);
+      } else if (cut == 0) {
+        patches.add(row);
+      } else {
+        rows.add(rowOf(row, steps.subList(0, cut), parser));
+        patches.add(Step.pack(row.shard(), row.id(), steps.subList(cut, steps.size())));
+      }
+    }
+    return List.of(rows, patches);
+  }
+
+  /** Only their order in one row orders the steps of one change, so those stay together. */
+  private static int startOfPatches(List<Step> steps, RowParser parser) {
+    int cut = steps.size();
+    while (cut > 0 && isColumnPatch(steps.get(cut - 1), parser)) {
+      cut--;
+    }
+    while (cut > 0 && cut < steps.size() && steps.get(cut).seal() == steps.get(cut - 1).seal()) {
+      cut++;
+    }
+    return cut;
+  }
+
+  private static SealedRow rowOf(SealedRow of, List<Step> steps, RowParser parser) {
+    Step first = steps.getFirst();
+    Row line = parser.storedLine(first.line());
+    return steps.size() > 1 || line.edit().readsRow()
+        ? Step.pack(of.shard(), of.id(), steps)
+        : new SealedRow(
+            of.shard(),
+            of.id(),
+            first.seal(),
+            line.delete() ? null : line.values(),
+            first.mark(),
+            SealedRow.NOTHING);
+  }
+
+  /** What the catalog is told of a segment of these rows, or null if it is no patch segment. */
+  static Content.@Nullable Patches describe(List<SealedRow> rows, CollectionSpec spec) {
+    if (rows.isEmpty() || rows.stream().anyMatch(row -> row.steps().length == 0)) {
+      return null;
+    }
+    var parser = new RowParser(spec);
+    long layerBytes = 0;
+    long unprunedBytes = 0;
+    boolean revised = false;
+    for (SealedRow row : rows) {
+      for (Step step : Step.unpack(row.steps(), row.seal())) {
+        Row line = parser.storedLine(step.line());
+        if (!LayerSizes.isColumnPatch(line)) {
+          return null;
+        }
+        layerBytes += LayerSizes.of(line);
+        unprunedBytes += PatchPruning.hasPassed(step) ? 0 : step.line().length;
+        revised |= step.mark().kind() == RowMark.Kind.REVISED;
+      }
+    }
+    return new Content.Patches(layerBytes, unprunedBytes, revised);
+  }
+}
