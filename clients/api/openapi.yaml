@@ -1837,6 +1837,9 @@ components:
         bytes:
           description: What one copy of current counts against the nodes' budgets.
           $ref: '#/components/schemas/Count'
+        ignored_lines:
+          description: The saved lines that had no effect, as far as its copies have counted them.
+          type: integer
         quota_bytes:
           description: The most that writes may bring `bytes` to. Absent if there is no bound.
           $ref: '#/components/schemas/Count'
@@ -1850,7 +1853,8 @@ components:
       type: object
       required:
         [name, shards, copies, current, next, saved, state, blocked, lag_ms, segments, bytes, id,
-         fields, indexes, waits, retained, outdated_indexes, placement, entries, problems]
+         fields, indexes, waits, retained, outdated_indexes, placement, entries, problems,
+         ignored_lines]
       properties:
         name: {$ref: '#/components/schemas/CollectionOrDraftName'}
         cell:
@@ -1879,6 +1883,9 @@ components:
         bytes:
           description: What one copy of current counts against the nodes' budgets.
           $ref: '#/components/schemas/Count'
+        ignored_lines:
+          description: The saved lines that had no effect, as far as its copies have counted them.
+          type: integer
         quota_bytes:
           description: The most that writes may bring `bytes` to. Absent if there is no bound.
           $ref: '#/components/schemas/Count'

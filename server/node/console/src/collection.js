@@ -44,6 +44,7 @@ export function collectionView(status, doubt) {
       ["Saved", `${status.saved}`],
       ["Lag", status.lag_ms > 0 ? duration(status.lag_ms) : "none"],
       ["Freshness p99", recent && recent.seals > 0 ? duration(recent.p99_ms) : "–"],
+      ["Ignored lines", count(status.ignored_lines)],
     ]),
     problemsView(status.problems),
     h("h3", {}, "Shards, with a bar for each copy"),

@@ -2,6 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.engine.Marks.Draft;
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -27,12 +28,15 @@ public final class LiveRows {
   private final long newestSeal;
   private final List<PatchedSegment> patched;
   private final @Nullable Layers layers;
+  private final IgnoredLines ignored;
 
   private LiveRows(
       Map<Long, Marks> marks,
       long newestSeal,
       List<PatchedSegment> patched,
-      @Nullable Layers layers) {
+      @Nullable Layers layers,
+      IgnoredLines ignored) {
+    this.ignored = ignored;
     this.layers = layers;
     this.marks = marks;
     this.newestSeal = newestSeal;
@@ -62,7 +66,9 @@ public final class LiveRows {
                 || (patcher != null && previous.layers.suit(patcher.spec())))
             && previous.patched.stream().allMatch(segment -> segment.suits(patcher));
     LiveRows known =
-        usable ? Objects.requireNonNull(previous) : new LiveRows(Map.of(), 0, List.of(), null);
+        usable
+            ? Objects.requireNonNull(previous)
+            : new LiveRows(Map.of(), 0, List.of(), null, new IgnoredLines(newestSeal, Map.of()));
 
     Map<Long, Draft> drafts = HashMap.newHashMap(pieces.size());
     var leading = new ArrayList<PieceRows>();
@@ -73,7 +79,8 @@ public final class LiveRows {
       drafts.put(rows.piece().id(), new Draft(rows, kept ? old : null));
       (kept ? others : leading).add(rows);
     }
-    var patches = new PatchedRows(patcher, known.layers, drafts);
+    var patches =
+        new PatchedRows(patcher, known.layers, drafts, usable ? known.newestSeal : newestSeal);
     leading.forEach(patches::startAfresh);
     var own = new ArrayList<PieceRows>();
     ShardSet adrift = ShardSet.EMPTY;
@@ -97,7 +104,7 @@ public final class LiveRows {
     Map<Long, Marks> marks = HashMap.newHashMap(drafts.size());
     drafts.forEach((id, draft) -> marks.put(id, draft.finish()));
     Layers layers = patches.finishLayers(id -> Objects.requireNonNull(marks.get(id)).hidden());
-    return new LiveRows(marks, newestSeal, patched, layers);
+    return new LiveRows(marks, newestSeal, patched, layers, known.ignored.plus(patches.ignored));
   }
 
   /** The rows of a segment that are not live, which the caller must not change. */
@@ -145,6 +152,11 @@ public final class LiveRows {
   /** The segments to search beside the pieces. {@link #dead} knows them too. */
   public List<PatchedSegment> patched() {
     return patched;
+  }
+
+  /** The lines that were ignored here, and in the live rows that these were built on. */
+  public IgnoredLines ignored() {
+    return ignored;
   }
 
   /** What column patches have made of the live rows, or null if nothing. */

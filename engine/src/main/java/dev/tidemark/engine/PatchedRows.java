@@ -10,6 +10,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +44,22 @@ final class PatchedRows {
   /** The anchors of the rows that were visited again, for the segments that lost one. */
   private final Set<Long> foundAnchors = new HashSet<>();
 
+  /** The ignored writes of the seals after {@link #countsAfter}, by shard. */
+  final Map<Integer, Long> ignored = new HashMap<>();
+
+  private final long countsAfter;
   private final Set<Long> unsound = new HashSet<>();
   private final BuildHeap heap = new BuildHeap(BUILD_HEAP);
   private @Nullable RowParser parser;
   private @Nullable LayeredRows layered;
 
   /** {@code drafts} are those of the slice's pieces. It adds those of its own segments. */
-  PatchedRows(@Nullable Patcher patcher, @Nullable Layers earlier, Map<Long, Draft> drafts) {
+  PatchedRows(
+      @Nullable Patcher patcher,
+      @Nullable Layers earlier,
+      Map<Long, Draft> drafts,
+      long countsAfter) {
+    this.countsAfter = countsAfter;
     this.earlier = earlier;
     this.patcher = patcher;
     this.drafts = drafts;
@@ -100,7 +110,7 @@ final class PatchedRows {
     if (from == entries.size()) {
       return null;
     }
-    entries = entries.subList(from, entries.size() - (hasLostLastWrite(entries) ? 1 : 0));
+    entries = from == 0 ? entries : entries.subList(from, entries.size());
     long anchor = entries.getFirst().rows().piece().id();
     Entry outcome =
         RowHistory.lastDecides(entries) && !entries.getLast().isBuiltHere()
@@ -110,15 +120,6 @@ final class PatchedRows {
       foundAnchors.add(anchor);
     }
     return outcome;
-  }
-
-  /**
-   * Whether a patched row is numbered by an ignored patch that has since been pruned. It would hide
-   * the row that a compaction stores for it ({@code AgainstModelTest}).
-   */
-  private static boolean hasLostLastWrite(List<Entry> entries) {
-    Entry last = entries.getLast();
-    return owns(last.rows()) && entries.get(entries.size() - 2).seal() < last.seal();
   }
 
   /** A patched row that has been hidden is never shown again, since its anchor may be forgotten. */
@@ -131,6 +132,9 @@ final class PatchedRows {
     List<Entry> entries = earlier == null ? stored : layered().withOutcome(stored);
     long seal = entries.getLast().seal();
     RowHistory history = historyOf(entries);
+    if (history.ignored() > 0) {
+      ignored.merge(walk.shard(), history.ignored(), Long::sum);
+    }
     Entry base = history.base();
     if (base != null) {
       if (earlier != null || history.stored() == null || history.hasPatches()) {
@@ -165,12 +169,13 @@ final class PatchedRows {
     }
     if (ages || (rebuilt && compacted)) {
       var afresh =
-          new RowHistory(entries.stream().filter(it -> !it.isBuiltHere()).toList(), parser());
+          new RowHistory(
+              entries.stream().filter(it -> !it.isBuiltHere()).toList(), parser(), countsAfter);
       if (ages || afresh.base() != null) {
         return afresh;
       }
     }
-    return new RowHistory(entries, parser());
+    return new RowHistory(entries, parser(), countsAfter);
   }
 
   private LayeredRows layered() {

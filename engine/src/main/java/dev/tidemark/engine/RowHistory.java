@@ -38,11 +38,22 @@ final class RowHistory {
   private @Nullable Entry base;
 
   private boolean hasPatches;
+  private long ignored;
 
   /** {@code entries} are all the rows of one id, in order. */
   RowHistory(List<Entry> entries, RowParser parser) {
+    this(entries, parser, Long.MAX_VALUE);
+  }
+
+  /** It counts the ignored writes of the seals after {@code countsAfter}. */
+  RowHistory(List<Entry> entries, RowParser parser, long countsAfter) {
     this.parser = parser;
-    Write.forEach(entries, this::carryOut);
+    Write.forEach(
+        entries, write -> ignored += carryOut(write) || write.seal() <= countsAfter ? 0 : 1);
+  }
+
+  long ignored() {
+    return ignored;
   }
 
   /** Whether the last of {@code entries} is the outcome, whatever the others are. */

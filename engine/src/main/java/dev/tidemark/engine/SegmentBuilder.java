@@ -322,6 +322,7 @@ public final class SegmentBuilder {
         false,
         List.of(),
         0,
+        null,
         engine.writeRows(spec, rows, scratch),
         List.of());
   }

@@ -78,7 +78,12 @@ class AgainstModelTest {
         part = shelf.slice(some, random.nextBoolean() ? part : whole);
         Slice afresh = shelf.slice();
         for (Piece piece : shelf.pieces) {
-          assertThat(whole.hiddenRows(piece.id())).isEqualTo(afresh.hiddenRows(piece.id()));
+          long id = piece.id();
+          assertThat(whole.liveRows().dead(id)).isEqualTo(afresh.liveRows().dead(id));
+          // A delete stays hidden once the ignored patch that followed it has been pruned.
+          if (!edits) {
+            assertThat(whole.hiddenRows(id)).isEqualTo(afresh.hiddenRows(id));
+          }
         }
         assertThat(whole.liveRows().counts(spec.allShards()).stream().mapToLong(n -> n).sum())
             .isEqualTo(model.search(SearchRequest.builder().build()).all().size());
@@ -165,9 +170,9 @@ class AgainstModelTest {
     List<Row> batch =
         switch (edits ? random.nextInt(5) : 0) {
           case 0 -> samples.batch(size);
-case 1 -> samples.columnPatches(size, true);
-case 2 -> samples.feed(size);
-default -> samples.edits(size);
+          case 1 -> samples.columnPatches(size, true);
+          case 2 -> samples.feed(size);
+          default -> samples.edits(size);
         };
     model.apply(batch);
     return batch;

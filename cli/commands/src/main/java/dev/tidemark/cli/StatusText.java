@@ -191,7 +191,7 @@ final class StatusText {
         Fields:   %s
         Indexes:  %s, %d outdated
         Data:     %s%d shards, %d copies, %d segments, %s a copy
-        Retained: versions %s%s
+        Retained: versions %s%s%s
 
         %s"""
             .formatted(
@@ -208,6 +208,7 @@ final class StatusText {
                 status.sources().isEmpty()
                     ? ""
                     : "\nSources:  " + Json.MAPPER.writeValueAsString(status.sources()),
+                status.ignoredLines() == 0 ? "" : "\nIgnored:  " + status.ignoredLines() + " lines",
                 copies)
         + HealthText.of(status.problems());
   }

@@ -86,6 +86,27 @@ class RowEditsTest {
   }
 
   @Test
+  void statusCountsEachIgnoredLineOnce() {
+    Eventually.settled(client, NAME);
+    Map<String, ?> stock = Map.of("stock", 7);
+    client.write(NAME, new Batch().patch("r1", 5, stock).patch("unknown", stock));
+    client.write(NAME, new Batch().patch("r1", 5, stock).put("r1", 4, stock).patch("r2", stock));
+    awaitIgnored(3);
+    var large = new Batch();
+    IntStream.range(0, 2 * ROWS).forEach(n -> large.patch("r" + n, stock));
+    client.write(NAME, large);
+    awaitIgnored(3 + ROWS);
+
+    compact();
+    client.write(NAME, new Batch().delete("r1", 5));
+    awaitIgnored(4 + ROWS);
+  }
+
+  private void awaitIgnored(long lines) {
+    Eventually.holds(() -> assertThat(client.admin().status(NAME).ignoredLines()).isEqualTo(lines));
+  }
+
+  @Test
   void aRevisionOutlivesCompactionAndItsRow() {
     client.write(NAME, new Batch().put("r1", 17, Map.of("stock", 17)).delete("r2", 17));
     compact();

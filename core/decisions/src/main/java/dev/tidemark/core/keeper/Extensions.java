@@ -209,6 +209,7 @@ final class Extensions<S> implements SliceOwner<S> {
   public void opened(PinnedSnapshot<S> extension, Opened<S> opened, long nowMs) {
     extension.opened = opened.slice();
     extension.liveRows = opened.liveRows();
+    extension.ignored = opened.ignored();
     extension.patched = opened.patched();
     Claim whileOpening = Objects.requireNonNull(claims.remove(extension));
     claim(extension, opened.patched());
@@ -342,7 +343,10 @@ final class Extensions<S> implements SliceOwner<S> {
       }
       news.add(
           new TailProgress.Built(
-              new SliceRows(base.id(), longest.liveRows), longest.length, longest.reach, bytes));
+              new SliceRows(base.id(), longest.liveRows, longest.ignored),
+              longest.length,
+              longest.reach,
+              bytes));
     }
   }
 }

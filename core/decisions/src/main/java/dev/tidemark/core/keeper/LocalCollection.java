@@ -332,7 +332,9 @@ final class LocalCollection<S> {
         gate.admitting(),
         gate.pins(),
         waste.take(snapshots.ready()),
-        snapshots.ready().stream().map(slice -> new SliceRows(slice.id(), slice.liveRows)).toList(),
+        snapshots.ready().stream()
+            .map(slice -> new SliceRows(slice.id(), slice.liveRows, slice.ignored))
+            .toList(),
         gate.served());
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.core.keeper;
 
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.Piece;
 import java.util.List;
 
@@ -13,7 +14,17 @@ import java.util.List;
  *     patches
  */
 public record Opened<S>(
-    S slice, List<ReplicaReport.Waste> waste, List<Long> liveRows, List<Piece> patched) {
+    S slice,
+    List<ReplicaReport.Waste> waste,
+    List<Long> liveRows,
+    List<Piece> patched,
+    IgnoredLines ignored) {
+  /** From an engine that counts no ignored lines. */
+  public Opened(
+      S slice, List<ReplicaReport.Waste> waste, List<Long> liveRows, List<Piece> patched) {
+    this(slice, waste, liveRows, patched, IgnoredLines.NONE);
+  }
+
   /** From an engine that counts no rows, and takes no patches. */
   public Opened(S slice, List<ReplicaReport.Waste> waste) {
     this(slice, waste, List.of(), List.of());

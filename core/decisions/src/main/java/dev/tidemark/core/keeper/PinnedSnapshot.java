@@ -6,6 +6,7 @@ import dev.tidemark.core.entry.References;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -71,6 +72,8 @@ public final class PinnedSnapshot<S> {
 
   /** Of each of its shards, or none if its engine does not count them. */
   List<Long> liveRows = List.of();
+
+  IgnoredLines ignored = IgnoredLines.NONE;
 
   /** The searches that wait for its open to end. */
   final List<Runnable> waiters = new ArrayList<>(0);

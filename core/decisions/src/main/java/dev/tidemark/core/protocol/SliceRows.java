@@ -1,5 +1,6 @@
 package dev.tidemark.core.protocol;
 
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.Version;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param live one count for each of its shards, in order
  */
-public record SliceRows(SliceId slice, List<Long> live) {
+public record SliceRows(SliceId slice, List<Long> live, IgnoredLines ignored) {
   private static final long UNKNOWN = -1;
 
   /** The exact rows of a version, or null unless every one of its shards has been reported. */

@@ -47,7 +47,8 @@ public record CollectionStatus(
     Map<String, Long> sources,
     RecentFreshness recentFreshness,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes,
-    List<Problem> problems) {
+    List<Problem> problems,
+    long ignoredLines) {
 
   public CollectionStatus(
       String name,
@@ -68,7 +69,8 @@ public record CollectionStatus(
       List<Long> retained,
       int outdatedIndexes,
       List<CopyStatus> placement,
-      List<String> entries) {
+      List<String> entries,
+      long ignoredLines) {
     this(
         name,
         id,
@@ -94,7 +96,8 @@ public record CollectionStatus(
         Map.of(),
         RecentFreshness.NONE,
         null,
-        List.of());
+        List.of(),
+        ignoredLines);
   }
 
   /** What is left of a dropped collection: its name, and nothing in any other field. */
@@ -118,7 +121,8 @@ public record CollectionStatus(
         List.of(),
         0,
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   public CollectionStatus in(String home) {
@@ -174,7 +178,8 @@ public record CollectionStatus(
         positions,
         recent,
         quota,
-        found);
+        found,
+        ignoredLines);
   }
 
   /**

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param quotaBytes the most that writes may bring {@code bytes} to, or null for no bound
  * @param problems the most serious first
  * @param cell null for a cluster on its own
+ * @param ignoredLines the saved lines that had no effect, as far as its copies have counted them
  */
 public record CollectionSummary(
     String name,
@@ -29,7 +30,8 @@ public record CollectionSummary(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes,
     List<Problem> problems,
     RecentFreshness recentFreshness,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
+    long ignoredLines) {
 
   public CollectionSummary in(String home) {
     return with(problems, recentFreshness, home);
@@ -60,6 +62,7 @@ public record CollectionSummary(
         quotaBytes,
         found,
         recent,
-        home);
+        home,
+        ignoredLines);
   }
 }

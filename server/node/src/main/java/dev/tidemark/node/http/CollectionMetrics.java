@@ -110,10 +110,16 @@ final class CollectionMetrics {
                 .toList(),
             CollectionMetrics::quotaUsed),
         gauge(
-            "segments",
-            "The segments of its current version.",
-            shown,
-            CollectionSummary::segments));
+            "segments", "The segments of its current version.", shown, CollectionSummary::segments),
+        gauge(
+            "ignored_lines",
+            "Its saved lines that had no effect. It can fall when the coordinators' leader changes.",
+            all.stream()
+                .filter(each -> each.ignoredLines() > 0)
+                .sorted(Comparator.comparingLong(CollectionSummary::ignoredLines).reversed())
+                .limit(MAX_NAMES)
+                .toList(),
+            CollectionSummary::ignoredLines));
   }
 
   private static double quotaUsed(CollectionSummary collection) {

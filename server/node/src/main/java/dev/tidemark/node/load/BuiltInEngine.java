@@ -162,7 +162,8 @@ final class BuiltInEngine implements ServingEngine {
         new View.InProcess(slice, tail),
         waste,
         slice.liveRows().counts(snapshot.id().shards()),
-        Stream.concat(tail.pieces().stream(), slice.liveRows().built().stream()).toList());
+        Stream.concat(tail.pieces().stream(), slice.liveRows().built().stream()).toList(),
+        slice.liveRows().ignored());
   }
 
   /** A slice owns nothing. */

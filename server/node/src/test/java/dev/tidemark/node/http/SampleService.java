@@ -116,7 +116,8 @@ class SampleService implements HttpService {
           List.of(
               new CollectionStatus.CopyStatus(
                   "n1", ShardSet.all(2), CollectionStatus.CopyState.IN_SYNC, 7, ShardSet.all(2))),
-          List.of("http://127.0.0.1:1"));
+          List.of("http://127.0.0.1:1"),
+          3);
 
   static final SearchResponse ANSWER =
       new SearchResponse(
@@ -265,7 +266,8 @@ class SampleService implements HttpService {
         400L,
         blocked == null ? List.of() : List.of(REFUSED),
         RecentFreshness.NONE,
-        null);
+        null,
+        3);
   }
 
   @Override

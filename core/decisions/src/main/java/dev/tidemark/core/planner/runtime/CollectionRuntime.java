@@ -152,6 +152,9 @@ public record CollectionRuntime(
     barrier.reported(replica, holding);
     if (holding != null) {
       compaction.reported(holding.waste());
+      if (state().tail().served().isEmpty()) {
+        holding.rows().forEach(rows -> replicas.ignoredLines().reported(rows.ignored()));
+      }
     }
     if (replicas.isAwake()) {
       return;

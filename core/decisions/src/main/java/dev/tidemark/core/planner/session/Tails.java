@@ -105,6 +105,7 @@ public final class Tails {
     }
     feed.reported(progress, tail.length());
     for (TailProgress.Built built : progress.built()) {
+      runtime.replicas().ignoredLines().reported(built.rows().ignored());
       if (runtime.footprint().tail().measure(built)) {
         runtime.accounts().book();
       }

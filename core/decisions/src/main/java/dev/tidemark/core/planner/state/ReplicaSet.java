@@ -40,6 +40,8 @@ public final class ReplicaSet {
   /** Those that are not in service yet, oldest first. */
   private final Deque<Appended> appended = new ArrayDeque<>(0);
 
+  private final IgnoredLineCount ignoredLines = new IgnoredLineCount();
+
   private ShardSet allShards;
   private CollectionState state;
   private @Nullable Backlog backlog;
@@ -191,6 +193,10 @@ public final class ReplicaSet {
     } else {
       uncommitted.getLast().add(task);
     }
+  }
+
+  public IgnoredLineCount ignoredLines() {
+    return ignoredLines;
   }
 
   public CollectionState state() {

@@ -42,7 +42,8 @@ public record CollectionView(
     List<String> entries,
     List<SliceRows> rows,
     long tailBytes,
-    boolean crowded) {
+    boolean crowded,
+    long ignoredLines) {
 
   public boolean isDraft() {
     return catalog.draft() != null;
@@ -65,7 +66,8 @@ public record CollectionView(
         spec.quotaBytes(),
         problems,
         RecentFreshness.NONE,
-        null);
+        null,
+        ignoredLines);
   }
 
   public CollectionStatus status() {
@@ -90,7 +92,8 @@ public record CollectionView(
             retained(),
             (int) indexes().filter(index -> !spec.wants(index)).count(),
             copies,
-            entries)
+            entries,
+            ignoredLines)
         .withRows(
             catalog.isWhole(catalog.current()) ? SliceRows.total(catalog.current(), rows) : null)
         .withHealth(spec.quotaBytes(), problems)

@@ -93,7 +93,8 @@ public final class Statuses {
         entries,
         reportedRows(runtime),
         runtime.footprint().tail().of(collection.allShards()),
-        !crowding.isEmpty());
+        !crowding.isEmpty(),
+        collection.ignoredLines().total());
   }
 
   public static @Nullable Long rows(CollectionRuntime runtime) {
