@@ -79,7 +79,7 @@ class AgainstModelTest {
         Slice afresh = shelf.slice();
         for (Piece piece : shelf.pieces) {
           long id = piece.id();
-          assertThat(whole.liveRows().dead(id)).isEqualTo(afresh.liveRows().dead(id));
+          assertThat(deadRows(whole, piece)).isEqualTo(deadRows(afresh, piece));
           // A delete stays hidden once the ignored patch that followed it has been pruned.
           if (!edits) {
             assertThat(whole.hiddenRows(id)).isEqualTo(afresh.hiddenRows(id));
@@ -96,6 +96,15 @@ class AgainstModelTest {
         }
       }
     }
+  }
+
+  private List<Integer> deadRows(Slice slice, Piece piece) {
+    RowTable table = shelf.engine.readRows(shelf.spec(), shelf.read(piece.content().rows()));
+    return piece.shards().stream()
+        .flatMap(shard -> IntStream.range(table.start(shard), table.start(shard + 1)))
+        .filter(slice.liveRows().dead(piece.id())::get)
+        .boxed()
+        .toList();
   }
 
   private Slice abandonedNext(Slice previous) {
