@@ -1752,8 +1752,8 @@ components:
         patches:
           description: Present if it has nothing but patches that name no text or vector field. Without it, those are given room as whole rows.
           type: object
-          required: [layer_bytes, unpruned_bytes, revised]
-          properties: {layer_bytes: {type: integer}, unpruned_bytes: {type: integer}, revised: {type: boolean}}
+          required: [layer_bytes, pruned, revised]
+          properties: {layer_bytes: {type: integer}, pruned: {type: boolean}, revised: {type: boolean}}
         large_rows:
           description: Its rows of 8 KiB or more, or of twice its average and at least 64 bytes, by the power of two that their size has reached. A keyword that they share counts once. A patch is given room by them.
           type: array

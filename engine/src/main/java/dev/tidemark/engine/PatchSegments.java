@@ -94,7 +94,7 @@ final class PatchSegments {
     }
     var parser = new RowParser(spec);
     long layerBytes = 0;
-    long unprunedBytes = 0;
+    boolean pruned = true;
     boolean revised = false;
     for (SealedRow row : rows) {
       for (Step step : Step.unpack(row.steps(), row.seal())) {
@@ -103,10 +103,10 @@ final class PatchSegments {
           return null;
         }
         layerBytes += LayerSizes.of(line);
-        unprunedBytes += PatchPruning.hasPassed(step) ? 0 : step.line().length;
+        pruned &= PatchPruning.hasPassed(step);
         revised |= step.mark().kind() == RowMark.Kind.REVISED;
       }
     }
-    return new Content.Patches(layerBytes, unprunedBytes, revised);
+    return new Content.Patches(layerBytes, pruned, revised);
   }
 }

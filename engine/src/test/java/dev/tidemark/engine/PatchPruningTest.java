@@ -61,7 +61,7 @@ class PatchPruningTest {
 
     assertThat(shelf.pieces).hasSize(2).startsWith(row);
     assertThat(shelf.pieces.getLast().content().patches())
-        .isEqualTo(new Content.Patches(ofOne, 0, guard.contains("revision")));
+        .isEqualTo(new Content.Patches(ofOne, true, guard.contains("revision")));
     assertThat(rows()).containsExactly("{'title':'oak','price':50.0}");
   }
 

@@ -40,10 +40,10 @@ public record Content(
    * column patches}, which stay beside their rows until those are rewritten.
    *
    * @param layerBytes the most that they add to a copy's layers
-   * @param unprunedBytes the length of those that no compaction has compared with their rows
+   * @param pruned whether a compaction has compared them all with their rows
    * @param revised whether any has a revision
    */
-  public record Patches(long layerBytes, long unprunedBytes, boolean revised) {}
+  public record Patches(long layerBytes, boolean pruned, boolean revised) {}
 
   /**
    * What a summary was made from, by which the planner tells when it is out of date.

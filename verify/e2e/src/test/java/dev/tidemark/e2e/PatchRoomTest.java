@@ -27,32 +27,60 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tiny patches of large rows, on a node that those rows half fill. */
 class PatchRoomTest {
   private static final int ROWS = 4_000;
+  private static final Field STOCK = Field.of("stock", FieldType.LONG);
+  private static final Field NOTE = Field.of("note", FieldType.TEXT);
 
+  /** They name a text field, so each makes a whole row. */
   private static Batch patches(int from, int to, int stock) {
     var batch = new Batch();
-    IntStream.range(from, to).forEach(id -> batch.patch("p" + id, Map.of("stock", stock)));
+    IntStream.range(from, to).forEach(id -> batch.patch("p" + id, Map.of("stock", stock, "note", "")));
     return batch;
+  }
+
+  private static void fill(TidemarkClient client, int rows) {
+    List<Field> fields = List.of(Field.of("details", FieldType.KEYWORD), STOCK, NOTE);
+    client.admin().create("shop", CreateRequest.of(4, 1, fields));
+    client.write("shop", new Batch().put("tiny", Map.of()));
+    var random = new Random(1);
+    for (int from = 0; from < rows; from += 500) {
+      var batch = new Batch();
+      for (int id = from; id < from + 500; id++) {
+        var details = new byte[1_800];
+        random.nextBytes(details);
+        batch.put("p" + id, Map.of("details", HexFormat.of().formatHex(details)));
+      }
+      client.write("shop", batch);
+    }
+    Eventually.settled(client, "shop");
+  }
+
+  @Test
+  void aColumnOfEveryRowIsPatchedAtOnceOnAFullNodeAndNearAQuota() {
+    int rows = 7_000;
+    try (LocalCluster cluster = Clusters.named("patch-full").nodes(1).memory(32 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      fill(client, rows);
+      long bytes = client.admin().status("shop").bytes();
+      assertThat(bytes).isGreaterThan(24 << 20);
+      client.admin().setQuota("shop", bytes + bytes / 8);
+
+      var batch = new Batch();
+      IntStream.range(0, rows).forEach(id -> batch.patch("p" + id, 1, Map.of("stock", 2)));
+      String all = new String(batch.toJsonLines(), UTF_8);
+      assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
+          .startsWith("{\"change\"");
+
+      Eventually.settled(client, "shop");
+      var patched = SearchRequest.builder().filter(List.of(Filter.eq("stock", 2))).build();
+      assertThat(client.search("shop", patched).total()).isEqualTo(rows);
+    }
   }
 
   @Test
   void oneThatCouldNotBeSettledIsRefusedAndSmallerOnesAreAllServed() {
     try (LocalCluster cluster = Clusters.named("patch-room").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      List<Field> fields =
-          List.of(Field.of("details", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
-      client.admin().create("shop", CreateRequest.of(4, 1, fields));
-      client.write("shop", new Batch().put("tiny", Map.of()));
-      var random = new Random(1);
-      for (int from = 0; from < ROWS; from += 500) {
-        var batch = new Batch();
-        for (int id = from; id < from + 500; id++) {
-          var details = new byte[1_800];
-          random.nextBytes(details);
-          batch.put("p" + id, Map.of("details", HexFormat.of().formatHex(details)));
-        }
-        client.write("shop", batch);
-      }
-      Eventually.settled(client, "shop");
+      fill(client, ROWS);
 
       String all = new String(patches(0, ROWS, 1).toJsonLines(), UTF_8);
       assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
@@ -79,7 +107,7 @@ class PatchRoomTest {
     try (LocalCluster cluster = Clusters.named("patch-huge").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
       List<Field> fields =
-          List.of(Field.of("details", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+          List.of(Field.of("details", FieldType.KEYWORD), STOCK, NOTE);
       client.admin().create("shop", CreateRequest.of(4, 1, fields));
       var random = new Random(1);
       for (int id = 0; id < huge; id++) {
@@ -122,7 +150,7 @@ class PatchRoomTest {
     try (LocalCluster cluster = Clusters.named("patch-shared").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
       List<Field> fields =
-          List.of(Field.of("fits", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+          List.of(Field.of("fits", FieldType.KEYWORD), STOCK, NOTE);
       client.admin().create("shop", CreateRequest.of(4, 1, fields));
       Map<String, Object> large = Map.of("fits", "Crew Cab Pickup ".repeat(250));
       for (int from = 0; from < 32_000; from += 4_000) {
@@ -197,7 +225,7 @@ class PatchRoomTest {
     try (LocalCluster cluster = Clusters.named("patch-skew").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
       List<Field> fields =
-          List.of(Field.of("details", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+          List.of(Field.of("details", FieldType.KEYWORD), STOCK, NOTE);
       client.admin().create("shop", CreateRequest.of(4, 1, fields));
       var random = new Random(1);
       for (int from = 0; from < large; from += 100) {

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A small patch of every row of a copy, where the old and new rows just fit together. Each
@@ -45,15 +45,15 @@ class PatchedCopyTest {
 
   /** The copy of one shard stays loaded, and that of four has to give way. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void itIsPublishedAndItsRowsAreThenStoredOnce(int shards) {
+  @CsvSource({"1, true", "4, true", "4, false"})
+  void itIsPublishedAndItsRowsAreThenStoredOnce(int shards, boolean ofText) {
     try (LocalCluster cluster = Clusters.named("patched-copy").nodes(2).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
       List<Field> fields =
           List.of(
               Field.of("text", FieldType.TEXT),
               Field.of("rank", FieldType.LONG),
-              Field.of("stock", FieldType.LONG));
+              Field.of("stock", FieldType.LONG), Field.of("note", FieldType.TEXT));
       client.admin().create("shop", CreateRequest.of(shards, 2, fields));
       for (int from = 0; from < ROWS; from += 2_000) {
         var batch = new Batch();
@@ -66,7 +66,8 @@ class PatchedCopyTest {
 
       client.admin().createDraft("shop", "next", DraftRequest.CURRENT);
       var patches = new Batch();
-      IntStream.range(0, ROWS).forEach(id -> patches.patch("p" + id, Map.of("stock", 1)));
+      Map<String, ?> values = ofText ? Map.of("stock", 1, "note", "") : Map.of("stock", 1);
+      IntStream.range(0, ROWS).forEach(id -> patches.patch("p" + id, values));
       client.write("shop/next", patches);
       var http = new Http(cluster.url());
       String publish = "/v1/collections/shop/drafts/next/publish";

@@ -59,9 +59,10 @@ class StoredPatchesTest {
   }
 
   @Test
-  void aFullNodeTakesThemAndFoldsThemWhenItRefusesAWrite() {
+  void anyArePrunedAndFoldedOnceAWriteIsRefused() {
     start(5_100 * MB, 47);
-    patch(1, MB); // As whole rows they would need 20 GB.
+    patch(1, MB);
+    assertThat(rig.state("shop").waiting()).isEmpty();
     assertThat(worker.compactions(3_000)).isEmpty();
 
     assertThatThrownBy(() -> rig.write("shop", 300 * MB)).hasMessageContaining("lacks");
@@ -73,21 +74,21 @@ class StoredPatchesTest {
     rig.addNodes(1, budget);
     rig.create("shop", 1, 1);
     for (int i = 0; i < segments; i++) {
-      submit(new Change.Seal(List.of(rig.content("shop", ONE, 100, 100 * MB))));
+      submit(new Change.Seal(List.of(rig.content("shop", ONE, 100_000, 100 * MB))));
     }
     assertThat(worker.compactions(5_000)).isEmpty();
   }
 
   private void patch(int times, long bytes) {
     for (int i = 0; i < times; i++) {
-      submit(new Change.Seal(List.of(patches(bytes, bytes))));
+      submit(new Change.Seal(List.of(patches(bytes, false))));
     }
   }
 
-  private Content patches(long bytes, long unpruned) {
+  private Content patches(long bytes, boolean pruned) {
     StoredObject steps = rig.content("shop", ONE, 10_000, bytes).rows();
-    var patches = new Content.Patches(bytes, unpruned, false);
-    int ids = unpruned > 0 ? 10_000 : 5_000;
+    var patches = new Content.Patches(bytes, pruned, false);
+    int ids = pruned ? 5_000 : 10_000;
     return new Content(ONE, ids, 0, steps, List.of(), ids, true, List.of(), bytes, null, patches);
   }
 
@@ -97,7 +98,7 @@ class StoredPatchesTest {
     submit(
         new Change.Compact(
             jobs.getFirst().inputs().stream().map(it -> new Change.Input(it.id(), ONE)).toList(),
-            bytesLeft == 0 ? List.of() : List.of(patches(bytesLeft, 0)),
+            bytesLeft == 0 ? List.of() : List.of(patches(bytesLeft, true)),
             false));
     worker.end(worker.running.getFirst(), null);
   }

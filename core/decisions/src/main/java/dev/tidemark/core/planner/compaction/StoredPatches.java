@@ -18,11 +18,14 @@ import java.util.Objects;
  * </ol>
  */
 final class StoredPatches {
-  /** A new copy must carry out every patch, so they are pruned at no less than this price. */
-  private static final Pressure LEAST_FOR_PRUNING = new Pressure(12);
+  /** Pruning reads a row's id and columns. It takes those to be no longer than this. */
+  private static final long READ_BYTES_PER_ROW = 256;
 
   private final Segments segments;
   private final List<Piece> pieces;
+
+  /** Those of them that pruning would not shrink, as long as their rows stay. */
+  private final List<Piece> pruned;
 
   /** The other segments of their shards. */
   private final List<Piece> rows;
@@ -38,21 +41,37 @@ final class StoredPatches {
     this.pieces = pieces;
     ShardSet shards = Bucket.shardsOf(pieces);
     rows = segments.pieces.stream().filter(piece -> piece.shards().intersects(shards)).toList();
+    pruned = prunedAmong(pieces, segments.maxRunBytes);
     foldsBefore = foldsBefore();
     awaitsRows =
         rows.stream()
             .anyMatch(it -> (folds(it) || segments.isOrdered(it)) && segments.canBeRewritten(it));
+    worthPruning = isWorthPruning();
+  }
+
+  /** The outputs of two prunings may be of the same ids, which a third would find if they fit it. */
+  private static List<Piece> prunedAmong(List<Piece> pieces, long maxRunBytes) {
+    List<Piece> pruned = pieces.stream().filter(StoredPatches::isPruned).toList();
+    long first = pruned.stream().mapToLong(StoredPatches::change).min().orElse(0);
+    return Segments.length(pruned) > maxRunBytes
+        ? pruned
+        : pruned.stream().filter(piece -> change(piece) == first).toList();
+  }
+
+  /** Unless memory is short, it must also stand to free as much as it writes again. */
+  private boolean isWorthPruning() {
     long prunable = pieces.stream().mapToLong(this::prunableBytes).sum();
-    long read = rows.stream().mapToLong(piece -> piece.content().rows().length()).sum();
-    worthPruning = segments.pressure.or(LEAST_FOR_PRUNING).isWorth(prunable, read);
+    long cost = Pressure.NONE.bytesPerByteFreed() * (Segments.length(pieces) - prunable);
+    for (Piece piece : rows) {
+      Content content = piece.content();
+      cost += Math.min(content.rows().length(), READ_BYTES_PER_ROW * content.rowCount());
+    }
+    return segments.pressure.isWorth(prunable, cost);
   }
 
   private long foldsBefore() {
-    List<Piece> pruned =
-        pieces.stream()
-            .filter(piece -> unprunedBytes(piece) == 0 && !segments.wasRewrittenInVain(piece))
-            .toList();
     return segments.pressure.isWorth(Segments.length(pruned), Segments.length(rows))
+            && !pruned.stream().allMatch(segments::wasRewrittenInVain)
             && rows.stream().allMatch(segments::canBeRewritten)
         ? pruned.stream().mapToLong(StoredPatches::change).min().orElse(0)
         : 0;
@@ -78,7 +97,7 @@ final class StoredPatches {
 
   boolean isBeingFolded(Piece piece) {
     return awaitsRows
-        && (unprunedBytes(piece) == 0 || segments.isOrdered(piece))
+        && (pruned.contains(piece) || segments.isOrdered(piece))
         && !segments.isDueFromLog(piece);
   }
 
@@ -89,8 +108,8 @@ final class StoredPatches {
 
   /** The most that pruning is likely to free. */
   long prunableBytes(Piece piece) {
-    return Math.max(
-        unprunedBytes(piece), (long) (shareOfRowsSince(piece) * Segments.length(piece)));
+    double share = pruned.contains(piece) ? shareOfRowsSince(piece) : 1;
+    return (long) (share * Segments.length(piece));
   }
 
   /** Those rows have replaced the ones that it patches, or have taken its patches in. */
@@ -104,8 +123,8 @@ final class StoredPatches {
     return all > 0 ? (double) later / all : segments.wasRewrittenInVain(piece) ? 0 : 1;
   }
 
-  private static long unprunedBytes(Piece piece) {
-    return Objects.requireNonNull(piece.content().patches()).unprunedBytes();
+  private static boolean isPruned(Piece piece) {
+    return Objects.requireNonNull(piece.content().patches()).pruned();
   }
 
   private static long change(Piece piece) {
