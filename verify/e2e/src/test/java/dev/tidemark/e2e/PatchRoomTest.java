@@ -33,7 +33,8 @@ class PatchRoomTest {
   /** They name a text field, so each makes a whole row. */
   private static Batch patches(int from, int to, int stock) {
     var batch = new Batch();
-    IntStream.range(from, to).forEach(id -> batch.patch("p" + id, Map.of("stock", stock, "note", "")));
+    IntStream.range(from, to)
+        .forEach(id -> batch.patch("p" + id, Map.of("stock", stock, "note", "")));
     return batch;
   }
 
@@ -106,8 +107,7 @@ class PatchRoomTest {
     int huge = 40;
     try (LocalCluster cluster = Clusters.named("patch-huge").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      List<Field> fields =
-          List.of(Field.of("details", FieldType.KEYWORD), STOCK, NOTE);
+      List<Field> fields = List.of(Field.of("details", FieldType.KEYWORD), STOCK, NOTE);
       client.admin().create("shop", CreateRequest.of(4, 1, fields));
       var random = new Random(1);
       for (int id = 0; id < huge; id++) {
@@ -149,8 +149,7 @@ class PatchRoomTest {
   void keywordsThatRowsShareCountOnceAgainstTheirPatches() {
     try (LocalCluster cluster = Clusters.named("patch-shared").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      List<Field> fields =
-          List.of(Field.of("fits", FieldType.KEYWORD), STOCK, NOTE);
+      List<Field> fields = List.of(Field.of("fits", FieldType.KEYWORD), STOCK, NOTE);
       client.admin().create("shop", CreateRequest.of(4, 1, fields));
       Map<String, Object> large = Map.of("fits", "Crew Cab Pickup ".repeat(250));
       for (int from = 0; from < 32_000; from += 4_000) {
@@ -224,8 +223,7 @@ class PatchRoomTest {
     int large = 4_500;
     try (LocalCluster cluster = Clusters.named("patch-skew").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      List<Field> fields =
-          List.of(Field.of("details", FieldType.KEYWORD), STOCK, NOTE);
+      List<Field> fields = List.of(Field.of("details", FieldType.KEYWORD), STOCK, NOTE);
       client.admin().create("shop", CreateRequest.of(4, 1, fields));
       var random = new Random(1);
       for (int from = 0; from < large; from += 100) {

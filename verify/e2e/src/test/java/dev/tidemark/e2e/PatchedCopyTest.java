@@ -53,7 +53,8 @@ class PatchedCopyTest {
           List.of(
               Field.of("text", FieldType.TEXT),
               Field.of("rank", FieldType.LONG),
-              Field.of("stock", FieldType.LONG), Field.of("note", FieldType.TEXT));
+              Field.of("stock", FieldType.LONG),
+              Field.of("note", FieldType.TEXT));
       client.admin().create("shop", CreateRequest.of(shards, 2, fields));
       for (int from = 0; from < ROWS; from += 2_000) {
         var batch = new Batch();

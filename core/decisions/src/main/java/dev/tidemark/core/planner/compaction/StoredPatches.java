@@ -49,7 +49,9 @@ final class StoredPatches {
     worthPruning = isWorthPruning();
   }
 
-  /** The outputs of two prunings may be of the same ids, which a third would find if they fit it. */
+  /**
+   * The outputs of two prunings may be of the same ids, which a third would find if they fit it.
+   */
   private static List<Piece> prunedAmong(List<Piece> pieces, long maxRunBytes) {
     List<Piece> pruned = pieces.stream().filter(StoredPatches::isPruned).toList();
     long first = pruned.stream().mapToLong(StoredPatches::change).min().orElse(0);
