@@ -164,7 +164,7 @@ public final class SegmentBuilder {
       List<Piece> inputs, @Nullable List<Piece> context, ObjectSource source, Outputs outputs)
       throws IOException {
     var merge = new RowMerge(engine, rules, source);
-    var cutter = cutter(rows -> build(rows, false, merge), rules.maxSegmentBytes(), outputs);
+    var cutter = cutter(false, merge, rules.maxSegmentBytes(), outputs);
     merge.survivors(inputs, context, cutter);
     cutter.finish();
   }
@@ -196,7 +196,7 @@ public final class SegmentBuilder {
       Outputs outputs)
       throws IOException {
     var merge = new RowMerge(engine, rules, source);
-    var cutter = cutter(rows -> build(rows, true, merge), spanningLimit(), outputs);
+    var cutter = cutter(true, merge, spanningLimit(), outputs);
     List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
     List<PieceRows> rows = merge.openInParts(earlier, FilterFold.shardsOf(deletes, pieces));
     merge.survivors(
@@ -225,14 +225,15 @@ public final class SegmentBuilder {
 
   RowConverter converter(CollectionSpec from, boolean urgent, Outputs outputs) {
     return new RowConverter(
-        from, spec, cutter(rows -> build(rows, urgent), spanningLimit(), outputs));
+        from, spec, cutter(urgent, null, spanningLimit(), outputs));
   }
 
+  /** Patches are always built as if urgent, since a vector's graph takes room for rows without one. */
   private PatchSegments.Cutter cutter(
-      Function<List<SealedRow>, BuiltSegment> build, long spanningLimit, Outputs outputs) {
+      boolean urgent, @Nullable RowMerge merge, long spanningLimit, Outputs outputs) {
     return new PatchSegments.Cutter(
-        new SegmentCutter(build, rules, spanningLimit, outputs),
-        new SegmentCutter(build, rules, spanningLimit, outputs),
+        new SegmentCutter(rows -> build(rows, urgent, merge), rules, spanningLimit, outputs),
+        new SegmentCutter(rows -> build(rows, true, merge), rules, spanningLimit, outputs),
         new RowParser(spec));
   }
 

@@ -334,15 +334,30 @@ public final class Footprint {
    */
   long morePatchRoom(Map<String, IndexSettings> wanted, ShardSet placed) {
     List<Content> patches = waitingPatches();
-    return PATCHED_COPIES * patchEstimate(patches, placed, wanted)
+    return patchRoom(patches, placed, wanted)
         - patchRoom(patches, placed)
         + TAIL_REBUILT * tail.of(placed);
   }
 
   /** The room to keep for a seal's patches. */
   long patchRoom(List<Content> contents, ShardSet placed) {
-    return PATCHED_COPIES
-        * patchEstimate(contents, placed, collection.state().newestSpec().indexes());
+    return patchRoom(contents, placed, collection.state().newestSpec().indexes());
+  }
+
+  private long patchRoom(List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
+    return PATCHED_COPIES * patchEstimate(contents, placed, wanted) + layerRoom(contents, placed);
+  }
+
+  /** Column patches need room for their layers, and as much again while those are merged. */
+  private long layerRoom(List<Content> contents, ShardSet placed) {
+    long bytes = 0;
+    for (Content content : contents) {
+      Content.Patches patches = content.patches();
+      if (patches != null && content.shards().intersects(inNewestSpec(placed))) {
+        bytes += patches.layerBytes();
+      }
+    }
+    return ColumnPatches.charge(2 * bytes, collection.state().newest().all().segments());
   }
 
   /** The room to keep for all of a copy's patches, beside the bytes that it has built of them. */
@@ -351,27 +366,20 @@ public final class Footprint {
   }
 
   /**
-   * About what a copy's node will build from a seal's patches: layers for the column patches, and
-   * for each other a row with what the patch adds. Its reports correct that.
+   * About what a copy's node will build from a seal's patches of text and vectors: a row for each, with what the patch adds. Its reports correct that.
    */
   private long patchEstimate(
       List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
     double patches = 0;
     double added = 0;
-    long layers = 0;
     for (Content content : contents) {
-      Content.Patches columns = content.patches();
-      if (columns != null && content.shards().intersects(inNewestSpec(placed))) {
-        layers += columns.layerBytes();
-      }
       double its = patchesIn(content, placed);
       patches += its;
       added +=
           its == 0 ? 0 : PatchedSizes.addedBy(content) * (its / PatchedSizes.patchesIn(content));
     }
     return Math.max(patchedRows(patches, placed, wanted), patchedInTail(patches))
-        + (long) added
-        + ColumnPatches.charge(layers, collection.state().newest().pieces().size());
+        + (long) added;
   }
 
   /**
