@@ -224,11 +224,12 @@ public final class SegmentBuilder {
   }
 
   RowConverter converter(CollectionSpec from, boolean urgent, Outputs outputs) {
-    return new RowConverter(
-        from, spec, cutter(urgent, null, spanningLimit(), outputs));
+    return new RowConverter(from, spec, cutter(urgent, null, spanningLimit(), outputs));
   }
 
-  /** Patches are always built as if urgent, since a vector's graph takes room for rows without one. */
+  /**
+   * Patches are always built as if urgent, since a vector's graph takes room for rows without one.
+   */
   private PatchSegments.Cutter cutter(
       boolean urgent, @Nullable RowMerge merge, long spanningLimit, Outputs outputs) {
     return new PatchSegments.Cutter(

@@ -344,7 +344,8 @@ public final class Footprint {
     return patchRoom(contents, placed, collection.state().newestSpec().indexes());
   }
 
-  private long patchRoom(List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
+  private long patchRoom(
+      List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
     return PATCHED_COPIES * patchEstimate(contents, placed, wanted) + layerRoom(contents, placed);
   }
 
@@ -366,7 +367,8 @@ public final class Footprint {
   }
 
   /**
-   * About what a copy's node will build from a seal's patches of text and vectors: a row for each, with what the patch adds. Its reports correct that.
+   * About what a copy's node will build from a seal's patches of text and vectors: a row for each,
+   * with what the patch adds. Its reports correct that.
    */
   private long patchEstimate(
       List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
@@ -378,8 +380,7 @@ public final class Footprint {
       added +=
           its == 0 ? 0 : PatchedSizes.addedBy(content) * (its / PatchedSizes.patchesIn(content));
     }
-    return Math.max(patchedRows(patches, placed, wanted), patchedInTail(patches))
-        + (long) added;
+    return Math.max(patchedRows(patches, placed, wanted), patchedInTail(patches)) + (long) added;
   }
 
   /**
