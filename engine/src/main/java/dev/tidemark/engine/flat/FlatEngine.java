@@ -238,7 +238,11 @@ public final class FlatEngine implements Engine {
             .toList();
     var vocabulary =
         new Vocabulary(
-            Segments.summaryOf(pieces, objects), SharedTerms.NONE, spec.synonyms(), cache, null);
+            Segments.summaryOf(pieces, objects),
+            LazySharedTerms.none(),
+            spec.synonyms(),
+            cache,
+            null);
     return new Segments(
         shards, vocabulary, SharedFacets.NONE, FlatLayers.over(segments, pieces, objects), dead);
   }

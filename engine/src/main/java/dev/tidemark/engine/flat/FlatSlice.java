@@ -53,7 +53,7 @@ final class FlatSlice implements Slice {
     vocabulary =
         new Vocabulary(
             Segments.summaryOf(pieces, objects),
-            (previous == null ? SharedTerms.NONE : previous.vocabulary.shared).next(segments),
+            (previous == null ? LazySharedTerms.none() : previous.vocabulary.shared).next(segments),
             spec.synonyms(),
             cache,
             previous == null ? null : previous.vocabulary);

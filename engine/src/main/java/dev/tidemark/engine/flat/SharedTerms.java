@@ -42,9 +42,8 @@ final class SharedTerms {
     return covered.contains(index);
   }
 
-  /** The one for the slice that follows. */
-  SharedTerms next(List<OpenSegment> segments) {
-    var now = new ArrayList<TextIndex>(large.size());
+  static List<TextIndex> largeIndexesOf(List<OpenSegment> segments) {
+    var now = new ArrayList<TextIndex>();
     for (OpenSegment segment : segments) {
       for (TextIndex index : segment.texts) {
         if (index != null && index.rows() >= LEAST_ROWS && index.hasLengths()) {
@@ -52,9 +51,10 @@ final class SharedTerms {
         }
       }
     }
-    return of(now);
+    return now;
   }
 
+  /** The one for the slice that follows. */
   SharedTerms of(List<TextIndex> now) {
     if (now.equals(large)) {
       return this;

@@ -46,7 +46,7 @@ final class Variants {
   private record Misspelt(Typos typos, Closeness closeness) {}
 
   private final TermCounts table;
-  private final SharedTerms shared;
+  private SharedTerms shared = SharedTerms.NONE;
   private final Analysis analysis;
   private final byte[] word;
 
@@ -84,7 +84,6 @@ final class Variants {
       @Nullable String unfinished,
       Vocabulary vocabulary) {
     this.table = vocabulary.table;
-    this.shared = EnglishForms.isLetters(term) ? vocabulary.shared : SharedTerms.NONE;
     this.analysis = analysis;
     this.word = term.getBytes(UTF_8);
     Analysis.Finished ends = unfinished == null ? null : analysis.finish(term, unfinished);
@@ -107,6 +106,7 @@ final class Variants {
     scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
     corrected = finished;
     if (reach.compareTo(Reach.TYPOS) >= 0 && mayHaveTypos(term)) {
+      shared = EnglishForms.isLetters(term) ? vocabulary.shared.get() : SharedTerms.NONE;
       allowTypos(term, reach == Reach.TYPOS_OF_FORMS);
     }
   }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What a version knows of words, beside its segments' text indexes. */
 final class Vocabulary {
   final TermCounts table;
-  final SharedTerms shared;
+  final LazySharedTerms shared;
   final SearchCache cache;
   private final List<List<String>> groups;
 
@@ -16,7 +16,7 @@ final class Vocabulary {
 
   Vocabulary(
       TermCounts table,
-      SharedTerms shared,
+      LazySharedTerms shared,
       List<List<String>> groups,
       SearchCache cache,
       @Nullable Vocabulary earlier) {

@@ -69,7 +69,13 @@ class SharedTermsTest {
 
   private static List<String> variants(
       String word, boolean unfinished, String analyzer, TextIndex index, SharedTerms shared) {
-    var vocabulary = new Vocabulary(TermCounts.NONE, shared, List.of(), new SearchCache(), null);
+    var vocabulary =
+        new Vocabulary(
+            TermCounts.NONE,
+            new LazySharedTerms(List.of(), shared),
+            List.of(),
+            new SearchCache(),
+            null);
     var found = new ArrayList<String>();
     new Variants(
             word,
