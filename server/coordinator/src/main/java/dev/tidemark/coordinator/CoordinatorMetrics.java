@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -57,7 +58,8 @@ final class CoordinatorMetrics {
       outcome = refusal.code().code();
       refusals.labelValues(Call.unguarded(call).getClass().getSimpleName(), outcome).inc();
     }
-    if (call instanceof Call.Append) {
+    // One that is sent on to a worker is counted there.
+    if (call instanceof Call.Append && !outcome.equals(ErrorCode.LOG_FULL.code())) {
       writes.labelValues(outcome).observe(Unit.nanosToSeconds(System.nanoTime() - arrivedAtNanos));
     }
   }
