@@ -54,6 +54,11 @@ public record Arrival(
     /** Reads what the connection holds, and then says whether the client has hung up. */
     void hasHungUp(Consumer<Boolean> answer);
 
+    /** Whether it is known that no hang-up has reached the socket. Any thread may ask. */
+    default boolean isSurelyConnected() {
+      return false;
+    }
+
     /** Runs {@code task} if the client hangs up before the result is run. */
     default Runnable onHangUp(Runnable task) {
       return () -> {};

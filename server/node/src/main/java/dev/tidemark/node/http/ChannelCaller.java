@@ -18,6 +18,9 @@ record ChannelCaller(Channel channel, long readNanos, Runnable closing) implemen
   /** A node that runs reads its sockets sooner than this. */
   private static final long UNREAD_MS = 250;
 
+  /** Linux's state of a socket that has had neither an end of stream nor a reset. */
+  private static final int TCP_ESTABLISHED = 1;
+
   /** A task that a loop itself schedules runs only after it has polled its sockets again. */
   private record Loop(EventLoop loop) implements Arrival.Poller {
     @Override
@@ -42,6 +45,18 @@ record ChannelCaller(Channel channel, long readNanos, Runnable closing) implemen
   @Override
   public void hasHungUp(Consumer<Boolean> answer) {
     poller().afterPoll(() -> answer.accept(isClosed()));
+  }
+
+  /** The channel is asked last, since a closed one's descriptor may be another's by now. */
+  @Override
+  public boolean isSurelyConnected() {
+    try {
+      return channel instanceof EpollSocketChannel socket
+          && socket.tcpInfo().state() == TCP_ESTABLISHED
+          && socket.isActive();
+    } catch (ChannelException _) {
+      return false;
+    }
   }
 
   @Override

@@ -89,7 +89,7 @@ public final class CellTokens {
     return afterFences(collection)
         .thenCompose(
             _ -> {
-              Runnable answered = unanswered.add(collection, arrival.caller().poller());
+              Runnable answered = unanswered.add(collection, arrival.caller());
               return Outcomes.future(pass).whenComplete((_, _) -> answered.run());
             });
   }
