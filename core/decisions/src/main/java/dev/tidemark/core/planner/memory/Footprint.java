@@ -259,7 +259,11 @@ public final class Footprint {
   }
 
   public static long charge(Version version, ShardSet shards) {
-    return weigh(version.pieces(), shards).charge();
+    long charge = 0;
+    for (Piece piece : version.pieces()) {
+      charge += piece.shards().intersects(shards) ? piece.content().charge() : 0;
+    }
+    return charge;
   }
 
   /** The charge of the largest segment that a copy has once next is current. For advisers. */

@@ -171,7 +171,8 @@ final class NodePlan {
     long bytes = 0;
     for (CollectionPlan each : bookings.keySet()) {
       ShardSet asked = each.askedOn(this);
-      bytes += asked.isEmpty() ? 0 : each.saved(each.servedOn(this)) - each.saved(asked);
+      ShardSet served = each.servedOn(this);
+      bytes += asked.isEmpty() || served.equals(asked) ? 0 : each.saved(served) - each.saved(asked);
     }
     return bytes;
   }
