@@ -229,4 +229,23 @@ class HeatCopiesTest {
 
     assertThat(rig.state("shop").waiting()).isEmpty();
   }
+
+  @Test
+  void gigabytesAreCopiedForHeatThatLastsAndNotForBursts() {
+    rig.checks = false;
+    rig.addNodes(10, 16_000 * MB);
+    rig.create("hot", 32, 1);
+    rig.write("hot", 128 * MB);
+    for (int bursts = 0; bursts < 10; bursts++) {
+      search(1.45, 2_000);
+      assertThat(copies()).isOne();
+      search(0.1, 3_000);
+    }
+
+    for (int dips = 0; dips < 4; dips++) {
+      search(0.3, 1_000);
+      search(1.45, 4_000);
+    }
+    assertThat(copies()).isEqualTo(5);
+  }
 }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Session;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.NodeInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node n1 is down for five minutes, and a spare node is slow to make its copy again. */
 class ReturningNodeTest {
-  private final Rig rig = new Rig();
+  private Rig rig = new Rig();
 
   /** Returns the spare. */
   private FakeNode loseFirstNode(int copies) {
@@ -52,6 +55,27 @@ class ReturningNodeTest {
     rig.restart("n1", 1_000 * MB);
     assertThat(holdersSoon()).hasSize(copies).contains("n1").doesNotContain(spare.id);
     assertThat(placement().serving()).hasSize(copies);
+  }
+
+  @Test
+  void itKeepsItsCopyUnderANewLeaderToo() {
+    loseFirstNode(2);
+    rig = new Rig(rig.log);
+    var spare = new FakeNode("n3");
+    spare.loadsBefore = 0;
+    join(spare);
+    join(new FakeNode("n2"));
+    rig.pass(60_000);
+    join(new FakeNode("n1"));
+
+    assertThat(holdersSoon()).containsExactlyInAnyOrder("n1", "n2");
+  }
+
+  private void join(FakeNode node) {
+    var info = new NodeInfo(node.id, node.id, node.id, node.id, "", 1_000 * MB, 8);
+    rig.nodes.put(node.id, node);
+    rig.planner.connected(node.id);
+    rig.planner.receive(node.id, new FromPeer.Hello(info, 1, Session.NONE, false));
   }
 
   @Test

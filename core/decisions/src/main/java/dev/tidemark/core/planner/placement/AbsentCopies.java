@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Copy;
@@ -16,7 +17,7 @@ import java.util.Map;
  * minutes. So the old copy keeps its place until the new one is ready, and whichever is in sync
  * first stays ({@code ReturningNodeTest}).
  *
- * <p>This is not in the log. A new leader lets the replacements finish, which only costs time.
+ * <p>This is not in the log. A new leader finds them again once their nodes' sessions have expired.
  */
 final class AbsentCopies {
   private record Replacement(String from, String to, ShardSet shards) {}
@@ -31,17 +32,38 @@ final class AbsentCopies {
         ShardSet taken = before.servedBy(from.node()).minus(from.shards());
         for (Copy to : assignments) {
           ShardSet shards = to.shards().minus(before.servedBy(to.node())).intersection(taken);
-          if (!shards.isEmpty()) {
-            underWay
-                .computeIfAbsent(collection, _ -> new ArrayList<>())
-                .add(new Replacement(from.node(), to.node(), shards));
-          }
+          add(collection, new Replacement(from.node(), to.node(), shards));
         }
       }
     }
   }
 
-  /** Forgets the replacements that have ended, or that another move has overtaken. */
+  /** Takes the copies that are not in sync for the replacements of one whose node is long gone. */
+  private void find(ReplicaSet collection, Copy gone) {
+    List<Copy> inSync = collection.inSync();
+    for (Copy to : collection.placement().serving()) {
+      ShardSet shards = gone.shards().intersection(to.shards()).minus(shardsOn(to.node(), inSync));
+      for (Replacement known : of(collection)) {
+        if (known.from().equals(gone.node()) || known.to().equals(to.node())) {
+          shards = shards.minus(known.shards());
+        }
+      }
+      if (collection.of(to).node().isLive()) {
+        add(collection, new Replacement(gone.node(), to.node(), shards));
+      }
+    }
+  }
+
+  private void add(ReplicaSet collection, Replacement replacement) {
+    if (!replacement.shards().isEmpty()) {
+      underWay.computeIfAbsent(collection, _ -> new ArrayList<>()).add(replacement);
+    }
+  }
+
+  /**
+   * Forgets the replacements that have ended, or that another move has overtaken, and finds an
+   * earlier leader's.
+   */
   void review(ReplicaSet collection) {
     List<Replacement> its = underWay.get(collection);
     if (its != null) {
@@ -52,6 +74,11 @@ final class AbsentCopies {
                   || !shardsOn(each.from(), now.moving()).containsAll(each.shards()));
       if (its.isEmpty()) {
         forget(collection);
+      }
+    }
+    for (Copy moving : collection.placement().moving()) {
+      if (collection.of(moving).node().presence() == NodeState.Presence.EXPIRED) {
+        find(collection, moving);
       }
     }
   }

@@ -39,6 +39,19 @@ final class Heat {
   private static final int MAX_COPIES = 32;
 
   /**
+   * A collection's extra copies take at most this much in all, until its heat has lasted. A burst
+   * of two seconds would otherwise move many gigabytes, which arrive long after it has ended.
+   */
+  private static final long AT_ONCE_BYTES = 1L << 30;
+
+  /**
+   * Heat has lasted after about as long as a copy takes to load, and at least {@link #BURST_MS}.
+   */
+  private static final long LOADED_BYTES_PER_MS = 500_000;
+
+  private static final long BURST_MS = 5_000;
+
+  /**
    * A collection that wants more copies than its spec has.
    *
    * @param askedCopies what the spec had then. A user who changes that starts afresh.
@@ -51,6 +64,11 @@ final class Heat {
   private final Cluster cluster;
   private final Map<CollectionPlan, Widened> widened = new LinkedHashMap<>();
   private Set<NodePlan> busy = Set.of();
+
+  /** How long each collection has made a node hot, less how long it then has not. */
+  private final Map<CollectionPlan, Long> hotMs = new LinkedHashMap<>();
+
+  private long reviewedAt;
 
   Heat(Cluster cluster) {
     this.cluster = cluster;
@@ -83,6 +101,7 @@ final class Heat {
 
   void forget(CollectionPlan collection) {
     widened.remove(collection);
+    hotMs.remove(collection);
   }
 
   /**
@@ -97,20 +116,50 @@ final class Heat {
     List<NodePlan> nodes = cluster.nodes().stream().filter(NodePlan::isOpen).toList();
     double calm = ABOVE_MEAN * nodes.stream().mapToDouble(Heat::loadOf).average().orElse(0);
     markBusy(nodes, calm);
+    var hot = new LinkedHashSet<CollectionPlan>();
     for (NodePlan node : nodes) {
       if (loadOf(node) > Math.max(HOT, calm)) {
         node.collections().stream()
             .max(Comparator.comparingDouble(node::heatOf))
-            .ifPresent(hottest -> widen(hottest, nodes.size()));
+            .ifPresent(hot::add);
       }
     }
+    countTime(hot);
+    hot.forEach(collection -> widen(collection, nodes.size()));
     concerned.addAll(widened.keySet());
     return concerned;
   }
 
+  private void countTime(Set<CollectionPlan> hot) {
+    long passedMs = cluster.now() - reviewedAt;
+    reviewedAt = cluster.now();
+    hotMs.replaceAll(
+        (collection, ms) ->
+            hot.contains(collection)
+                ? Math.min(ms + passedMs, lastingMs(collection))
+                : ms - passedMs);
+    hotMs.values().removeIf(ms -> ms < 0);
+    hot.forEach(collection -> hotMs.putIfAbsent(collection, 0L));
+  }
+
+  private static long lastingMs(CollectionPlan collection) {
+    return Math.max(BURST_MS, bytesOf(collection) / LOADED_BYTES_PER_MS);
+  }
+
+  /** The most copies that are worth making for its heat so far. */
+  private int worthMaking(CollectionPlan collection) {
+    return hotMs.getOrDefault(collection, 0L) >= lastingMs(collection)
+        ? MAX_COPIES
+        : (int) Math.min(MAX_COPIES, collection.copies() + AT_ONCE_BYTES / bytesOf(collection));
+  }
+
+  private static long bytesOf(CollectionPlan collection) {
+    return Math.max(1, collection.saved(collection.spec().allShards()));
+  }
+
   private void widen(CollectionPlan collection, int nodes) {
     double load = load(collection);
-    int most = Math.min(nodes, MAX_COPIES);
+    int most = Math.min(nodes, worthMaking(collection));
     boolean overloaded = load / collection.copies() > OVERLOADED;
     int copies = Math.min(copiesFor(load, WARM), most);
     int evenIfSplit = overloaded ? Math.min(copiesFor(load, HOT), most) : 0;
@@ -129,7 +178,7 @@ final class Heat {
     old.loads().accept(load);
     if (old.askedCopies() != collection.copies()
         || (roomWanted && copiesFor(load, WARM) <= collection.copies())) {
-      forget(collection);
+      widened.remove(collection);
     } else if (cluster.now() - old.since() >= PERIOD_MS) {
       double mean = old.loads().getAverage();
       want(
@@ -148,7 +197,7 @@ final class Heat {
           collection,
           new Widened(asked, copies, Math.max(asked, evenIfSplit), cluster.now(), loads));
     } else {
-      forget(collection);
+      widened.remove(collection);
     }
   }
 
