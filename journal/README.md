@@ -111,6 +111,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## The engine
 
 - [Coordinating someone else's engine](engine-protocol.md): a sidecar in any language.
+- [Atomic changes, metadata and pins for an own engine](what-an-own-engine-lacked.md): why a seal removes, and a compaction does not add.
 - [What is in an object, and how much of it is Lucene's](engine-and-index-objects.md) †: flat arrays against Lucene's postings and columns.
 - [Each value once: objects format 3](each-value-once.md) †: a hit is put together from its columns.
 - [Bulk work](bulk-work.md): one segment for a batch, and what an import still costs.

@@ -1323,6 +1323,8 @@ components:
         min_version: {description: As in a search., type: integer, format: int64, minimum: 0}
         min_change: {description: As in a search., type: integer, format: int64, minimum: 0}
         timeout_ms: {description: As in a search., type: integer, minimum: 1, default: 5000}
+        pin: {description: 'Keep this version for a further query. The answer then has a `cursor`.', type: boolean}
+        cursor: {description: 'Read the version of the answer that gave it. Without `pin`, that version is let go afterwards.', type: string}
 
     EngineAnswer:
       type: object
@@ -1331,6 +1333,7 @@ components:
         version: {$ref: '#/components/schemas/Count'}
         through: {$ref: '#/components/schemas/Count'}
         result: {description: What the engine's merge gave.}
+        cursor: {description: 'Names this version, if the query pinned it.', type: string}
 
     Boost:
       description: Blends a number into the rank. Each tenfold rise adds a quarter, times the weight.
@@ -1706,13 +1709,33 @@ components:
             - {$ref: '#/components/schemas/Seal'}
             - {$ref: '#/components/schemas/Compact'}
             - {$ref: '#/components/schemas/Swap'}
+            - {$ref: '#/components/schemas/Withdraw'}
 
     Seal:
       type: object
-      required: [type, segments]
+      description: All of it enters one version. Only an opaque collection takes `remove` and `reindex`.
+      required: [type]
       properties:
         type: {const: seal}
         segments: {type: array, items: {$ref: '#/components/schemas/Content'}}
+        remove: {description: The ids of the segments that go., type: array, items: {$ref: '#/components/schemas/Count'}}
+        reindex: {type: array, items: {$ref: '#/components/schemas/Reindex'}}
+
+    Reindex:
+      type: object
+      required: [segment]
+      properties:
+        segment: {$ref: '#/components/schemas/Count'}
+        add: {description: Each takes the place of any index of its name., type: array, items: {$ref: '#/components/schemas/Index'}}
+        remove: {description: The names of the indexes that go., type: array, items: {type: string}}
+
+    Withdraw:
+      type: object
+      description: Takes back all of an opaque collection's seal that is not yet served.
+      required: [type, seal]
+      properties:
+        type: {const: withdraw}
+        seal: {$ref: '#/components/schemas/Count'}
 
     Compact:
       type: object
@@ -1763,6 +1786,10 @@ components:
             properties: {band: {type: integer}, rows: {type: integer}, bytes: {type: integer}}
         rows: {$ref: '#/components/schemas/StoredObject'}
         indexes: {type: array, items: {$ref: '#/components/schemas/Index'}}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+
+    Metadata:
+      description: In an opaque collection, any JSON of up to 1 KiB. The engine gets it in each `open`.
 
     Index:
       type: object
@@ -1771,6 +1798,7 @@ components:
         field: {type: string}
         settings: {$ref: '#/components/schemas/IndexSettings'}
         object: {$ref: '#/components/schemas/StoredObject'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
 
     StoredObject:
       type: object

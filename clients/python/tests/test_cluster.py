@@ -93,7 +93,13 @@ class ClusterTest(unittest.TestCase):
         segments = [self.upload("plain", text) for text in ("1 2\n2", "30", '{"0": 400}')]
         seal = {"type": "seal", "segments": segments}
         change = self.client.submit("plain", {"collection_id": made["id"], "change": seal})
-        self.assertEqual(self.client.query("plain", "sum", change)["result"], 435)
+        first = self.client.query("plain", "sum", change, pin=True)
+        self.assertEqual(first["result"], 435)
+
+        removal = {"type": "seal", "remove": [3]}
+        change = self.client.submit("plain", {"collection_id": made["id"], "change": removal})
+        self.assertEqual(self.client.query("plain", "sum", change)["result"], 35)
+        self.assertEqual(self.client.query("plain", "sum", cursor=first["cursor"])["result"], 435)
 
     def test_withdraws_a_seal_that_its_engine_refuses(self) -> None:
         made = self.client.call("PUT", "/v1/collections/own", {"engine": "sum", "shards": 1})

@@ -75,9 +75,22 @@ class Tidemark:
             search["cursor"] = page["cursor"]
             search.pop("offset", None)
 
-    def query(self, collection: str, query: Any, min_change: int = 0) -> EngineAnswer:
-        """Asks the engine of an opaque collection."""
-        body = {"query": query, "min_change": min_change}
+    def query(
+        self,
+        collection: str,
+        query: Any,
+        min_change: int = 0,
+        *,
+        pin: bool = False,
+        cursor: str | None = None,
+    ) -> EngineAnswer:
+        """
+        Asks the engine of an opaque collection. With `pin`, the answer has a `cursor`, with which a
+        further query reads the same version.
+        """
+        body = {"query": query, "min_change": min_change, "pin": pin}
+        if cursor is not None:
+            body["cursor"] = cursor
         return cast(EngineAnswer, self._read(collection, "query", body))
 
     def write(
@@ -110,8 +123,8 @@ class Tidemark:
 
     def submit(self, collection: str, request: Mapping[str, Any], key: str | None = None) -> int:
         """
-        Saves a pipeline's `change` for a `collection_id`, and gives its number. A compaction of a
-        waiting seal's segments withdraws or replaces them.
+        Saves a pipeline's `change` for a `collection_id`, and gives its number. It is a seal, a
+        compaction, a swap, or the withdrawal of a seal.
         """
         change: int = self._save(collection, "changes", [request], key, {})["change"]
         return change

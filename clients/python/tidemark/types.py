@@ -61,3 +61,4 @@ class EngineAnswer(TypedDict):
     version: int
     through: int
     result: Any
+    cursor: NotRequired[str]

@@ -53,12 +53,15 @@ export class Tidemark {
     return this.#read(collection, "searches", request, false);
   }
 
-  /** Asks the engine of an opaque collection. */
+  /**
+   * Asks the engine of an opaque collection. With `pin`, the answer has a `cursor`, with which a
+   * further query reads the same version.
+   */
   async query<Result = unknown>(
     collection: string,
     request: Schemas["EngineQuery"],
   ): Promise<Schemas["EngineAnswer"] & { result: Result }> {
-    return this.#read(collection, "query", request, false);
+    return this.#read(collection, "query", request, request.cursor !== undefined);
   }
 
   async #read<Answer extends { version: number }>(
@@ -133,8 +136,8 @@ export class Tidemark {
   }
 
   /**
-   * Saves a pipeline's change, and returns its number. A compaction of a waiting seal's segments
-   * withdraws or replaces them.
+   * Saves a pipeline's change, and returns its number. It is a seal, a compaction, a swap, or the
+   * withdrawal of a seal.
    */
   async submit(
     collection: string,

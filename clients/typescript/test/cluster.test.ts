@@ -86,7 +86,7 @@ test("writes, searches and pages on a real cluster, and outlives a node", async 
   for (let i = 0; i < 10; i++) assert.equal((await client.search("shop")).total, 24);
 });
 
-test("withdraws a seal that its engine refuses", async (t) => {
+test("withdraws a seal that its engine refuses, and pins a version", async (t) => {
   const engine = new URL("../../../../examples/smallest-engine/engine.py", import.meta.url);
   const cluster = await startCluster(1, "64m", `--engine=sum=python3 ${fileURLToPath(engine)}`);
   t.after(cluster.stop);
@@ -103,4 +103,15 @@ test("withdraws a seal that its engine refuses", async (t) => {
   const inputs = waiting.map(({ segment, shards }) => ({ segment: segment.id, shards }));
   await client.submit("own", { collection_id, change: { type: "compact", inputs, outputs: [] } });
   assert.equal((await client.query("own", { query: "sum", min_change: seal })).result, 0);
+
+  const { cursor } = await client.query("own", { query: "sum", pin: true });
+  assert.ok(cursor);
+  await writeFile(file, "7");
+  const good = await cluster.cli("segment", "upload", "own", file, `--store=${cluster.dir}/store`);
+  const min_change = await client.submit("own", {
+    collection_id,
+    change: { type: "seal", segments: [{ shards: "0", rows: JSON.parse(good), metadata: [1] }] },
+  });
+  assert.equal((await client.query("own", { query: "sum", min_change })).result, 7);
+  assert.equal((await client.query("own", { query: "sum", cursor })).result, 0);
 });

@@ -75,14 +75,12 @@ export class Pipeline {
     }
   }
 
-  /** Gives every segment another index. No segment is loaded again. */
+  /** Gives every segment another index, all in one version. No segment is loaded again. */
   async reindex(by: Column): Promise<void> {
+    const reindex = [];
     for (const { segment } of await this.pieces())
-      await this.submit({
-        type: "swap",
-        segment: segment.id,
-        index: await this.index(segment.content.rows, by),
-      });
+      reindex.push({ segment: segment.id, add: [await this.index(segment.content.rows, by)] });
+    await this.submit({ type: "seal", reindex });
   }
 
   private async segment(shards: string, by: Column, build: (path: string) => Promise<Built>) {

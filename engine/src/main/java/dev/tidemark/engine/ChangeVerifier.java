@@ -68,6 +68,7 @@ final class ChangeVerifier {
         Content content = segment(current, swap.segment()).content();
         checkIndex(index, IndexLabel.of(field, index.settings(), content), merge.all(content));
       }
+      case Change.Withdraw _ -> {} // It has no objects, and the catalog refuses it.
       case Change.Fold _, Change.Flush _ ->
           throw Checks.bad("only the cluster itself folds seals and flushes tails");
     }

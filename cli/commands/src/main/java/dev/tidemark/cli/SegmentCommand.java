@@ -11,14 +11,12 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.Version;
 import dev.tidemark.worker.SegmentPipeline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -96,18 +94,7 @@ final class SegmentCommand {
       throws IOException {
     try (TidemarkClient client = connection.open()) {
       long id = client.admin().buildRules(collection).spec().id();
-      Version all = client.admin().savedPieces(collection);
-      Version served = client.admin().currentPieces(collection);
-      // A mistyped number must not remove rows that are in service.
-      List<Change.Input> inputs =
-          all.pieces().stream()
-              .filter(it -> it.segment().change() == change && served.piece(it.id()).isEmpty())
-              .map(it -> new Change.Input(it.id(), it.shards()))
-              .toList();
-      if (inputs.isEmpty()) {
-        throw Checks.bad("change " + change + " is not waiting to be served");
-      }
-      var removal = new ChangeRequest(id, new Change.Compact(inputs, List.of(), false));
+      var removal = new ChangeRequest(id, new Change.Withdraw(change));
       var saved =
           new WriteResponse(client.submit(collection, removal, UUID.randomUUID().toString()));
       output.result(saved, () -> "Withdrawn by change " + saved.change() + ".");

@@ -5,8 +5,10 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Reindex;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change that a user's own pipeline built and uploaded.
@@ -17,7 +19,16 @@ public record ChangeRequest(long collectionId, Change change) {
   public ChangeRequest {
     Checks.between("collection_id", collectionId, 1, Long.MAX_VALUE);
     switch (Checks.required("change", change)) {
-      case Change.Seal seal -> checkWhole("change.segments", seal.segments());
+      case Change.Seal seal -> {
+        checkWhole("change.segments", seal.segments());
+        all("change.remove", seal.remove());
+        for (Reindex reindex : all("change.reindex", seal.reindex())) {
+          all("each reindex's add", reindex.add()).forEach(ChangeRequest::checkWhole);
+          all("each reindex's remove", reindex.remove()).forEach(Checks::fieldName);
+        }
+      }
+      case Change.Withdraw withdraw ->
+          Checks.between("change.seal", withdraw.seal(), 1, Long.MAX_VALUE);
       case Change.Compact compact -> {
         for (Change.Input input : all("change.inputs", compact.inputs())) {
           Checks.required("each input's shards", input.shards());
@@ -26,7 +37,7 @@ public record ChangeRequest(long collectionId, Change change) {
       }
       case Change.Swap swap -> checkWhole(Checks.required("change.index", swap.index()));
       case Change.Fold _, Change.Flush _ ->
-          throw Checks.bad("change.type must be seal, compact or swap");
+          throw Checks.bad("change.type must be seal, compact, swap or withdraw");
     }
   }
 
@@ -37,6 +48,7 @@ public record ChangeRequest(long collectionId, Change change) {
     for (Content segment : all(key, segments)) {
       Checks.required("each segment's shards", segment.shards());
       checkWhole(Checks.required("each segment's rows", segment.rows()));
+      checkMetadata(segment.metadata());
       segment.indexes().forEach(ChangeRequest::checkWhole);
     }
   }
@@ -49,6 +61,13 @@ public record ChangeRequest(long collectionId, Change change) {
       Checks.opaque("an index's settings", Checks.required("settings.opaque", opaque));
     }
     checkWhole(Checks.required("each index's object", index.object()));
+    checkMetadata(index.metadata());
+  }
+
+  private static void checkMetadata(@Nullable Object metadata) {
+    if (metadata != null) {
+      Checks.atMost("metadata", Json.write(metadata).length, Limits.MAX_METADATA_BYTES);
+    }
   }
 
   private static void checkWhole(StoredObject object) {

@@ -1,6 +1,8 @@
 package dev.tidemark.api;
 
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
@@ -72,6 +74,8 @@ public final class Json {
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
         .addMixIn(CollectionStatus.class, FieldsJson.InStatus.class)
+        .addMixIn(Content.class, OpaqueReader.InMetadata.class)
+        .addMixIn(Index.class, OpaqueReader.InMetadata.class)
         .addMixIn(IndexSettings.Opaque.class, OpaqueReader.InIndex.class);
   }
 

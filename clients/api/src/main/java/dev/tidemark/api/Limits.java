@@ -32,6 +32,9 @@ public final class Limits {
   /** The settings of an opaque collection, or of one of its indexes, as JSON. */
   public static final int MAX_OPAQUE_BYTES = 16 << 10;
 
+  /** The metadata of one segment or index of an opaque collection, as JSON. */
+  public static final int MAX_METADATA_BYTES = 1 << 10;
+
   public static final int MAX_HITS = 1_000;
 
   /** All the rows of one answer. */

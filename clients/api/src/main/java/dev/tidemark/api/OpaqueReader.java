@@ -20,6 +20,12 @@ final class OpaqueReader extends ValueDeserializer<@Nullable Object> {
   /** Applies it to an index's settings. */
   record InIndex(@JsonDeserialize(using = OpaqueReader.class) Object opaque) {}
 
+  /** Applies it to a segment's or an index's metadata. */
+  interface InMetadata {
+    @JsonDeserialize(using = OpaqueReader.class)
+    Object metadata();
+  }
+
   @Override
   public @Nullable Object deserialize(JsonParser in, DeserializationContext context) {
     return switch (in.currentToken()) {

@@ -1,6 +1,7 @@
 package dev.tidemark.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One or several searches that are answered from one version. */
 public sealed interface SearchCall permits SearchRequest, MultiSearchRequest, EngineQuery {
@@ -13,6 +14,16 @@ public sealed interface SearchCall permits SearchRequest, MultiSearchRequest, En
   long minChange();
 
   int timeoutMs();
+
+  /** Whether its version is to be kept for a further call. */
+  default boolean pin() {
+    return false;
+  }
+
+  /** From an earlier answer, which this call goes on from. */
+  default @Nullable String cursor() {
+    return null;
+  }
 
   SearchCall withTimeoutMs(int millis);
 

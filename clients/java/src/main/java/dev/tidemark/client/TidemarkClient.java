@@ -98,7 +98,7 @@ public final class TidemarkClient implements AutoCloseable {
     return known.seen.search(
         search.minVersion(),
         carryVersions,
-        search instanceof SearchRequest one && one.cursor() != null,
+        search.cursor() != null,
         floor ->
             search(known, floor == search.minVersion() ? search : search.withMinVersion(floor))
                 .read(type),

@@ -1,9 +1,11 @@
 package dev.tidemark.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One atomic entry of a collection's catalog. Its objects are durable before it is submitted. */
@@ -12,12 +14,46 @@ public sealed interface Change {
   /** The objects that it brings in. */
   List<StoredObject> objects();
 
-  /** Adds rows. No id occurs twice among its segments. */
+  /**
+   * Adds rows. No id occurs twice among its segments. In an opaque collection it may also
+   * <em>alter</em> older segments, in the same version.
+   *
+   * @param remove the ids of the segments that go
+   */
   @JsonTypeName("seal")
-  record Seal(List<Content> segments) implements Change {
+  record Seal(
+      List<Content> segments,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> remove,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Reindex> reindex)
+      implements Change {
+    public Seal {
+      segments = Objects.requireNonNullElse(segments, List.of());
+      remove = Objects.requireNonNullElse(remove, List.of());
+      reindex = Objects.requireNonNullElse(reindex, List.of());
+    }
+
+    public Seal(List<Content> segments) {
+      this(segments, List.of(), List.of());
+    }
+
+    public boolean alters() {
+      return !remove.isEmpty() || !reindex.isEmpty();
+    }
+
     @Override
     public List<StoredObject> objects() {
-      return objectsOf(segments);
+      List<StoredObject> objects = objectsOf(segments);
+      reindex.forEach(each -> objects.addAll(each.objects()));
+      return objects;
+    }
+  }
+
+  /** Takes back all of an opaque collection's seal that is not yet served. */
+  @JsonTypeName("withdraw")
+  record Withdraw(long seal) implements Change {
+    @Override
+    public List<StoredObject> objects() {
+      return List.of();
     }
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     rows. A builder that gives it has left out no large row.
  * @param summarizes null unless it {@link #isSummary}
  * @param patches null unless it {@link #isOfPatches}
+ * @param metadata any JSON value of an opaque collection's pipeline, which only its engine reads
  */
 public record Content(
     ShardSet shards,
@@ -34,7 +35,8 @@ public record Content(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LargeRows> largeRows,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long patchBytes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Basis summarizes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patches patches) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patches patches,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object metadata) {
   /**
    * What a <em>patch segment</em> says of itself. It has nothing but {@linkplain ColumnPatches
    * column patches}, which stay beside their rows until those are rewritten.
@@ -65,6 +67,34 @@ public record Content(
       List<Index> indexes,
       int editCount) {
     this(shards, rowCount, deleteCount, rows, indexes, editCount, false, List.of(), null);
+  }
+
+  /** One without metadata. */
+  public Content(
+      ShardSet shards,
+      int rowCount,
+      int deleteCount,
+      StoredObject rows,
+      List<Index> indexes,
+      int editCount,
+      boolean noSettledRevisions,
+      List<LargeRows> largeRows,
+      @Nullable Long patchBytes,
+      @Nullable Basis summarizes,
+      @Nullable Patches patches) {
+    this(
+        shards,
+        rowCount,
+        deleteCount,
+        rows,
+        indexes,
+        editCount,
+        noSettledRevisions,
+        largeRows,
+        patchBytes,
+        summarizes,
+        patches,
+        null);
   }
 
   /** One that is no patch segment. */
@@ -226,17 +256,22 @@ public record Content(
     if (!swapped.contains(index)) {
       swapped.add(index);
     }
+    return withIndexes(swapped);
+  }
+
+  Content withIndexes(List<Index> others) {
     return new Content(
         shards,
         rowCount,
         deleteCount,
         rows,
-        swapped,
+        others,
         editCount,
         noSettledRevisions,
         largeRows,
         patchBytes,
         null,
-        patches);
+        patches,
+        metadata);
   }
 }

@@ -1,10 +1,12 @@
 package dev.tidemark.engine.process;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.api.RawJson;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The engine protocol. Each record is the parameters of the JSON-RPC method of its name. Settings,
@@ -48,10 +50,20 @@ public sealed interface EngineCall {
    *
    * @param change its place in its shard's order: a segment with a higher one has newer rows,
    *     however either has been compacted
+   * @param metadata what its pipeline gave with it, if anything
    */
-  record Segment(String object, int shard, long change, List<Index> indexes) {}
+  record Segment(
+      String object,
+      int shard,
+      long change,
+      List<Index> indexes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RawJson metadata) {}
 
-  record Index(String object, String name, RawJson settings) {}
+  record Index(
+      String object,
+      String name,
+      RawJson settings,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RawJson metadata) {}
 
   /** Gives a partial result from a view's segments of these shards. */
   record Search(String view, List<Integer> shards, RawJson query, long timeoutMs)
@@ -81,9 +93,16 @@ public sealed interface EngineCall {
    * @param query one whose result is the sum of all the numbers in the segments searched
    * @param indexes none, or other builds of one index, any of which the segment may be served with
    * @param hides whether a row hides those of its id in its shard's older segments
+   * @param metadata what every open is to give with the segment
    */
   record Sampled(
-      long charge, RawJson settings, RawJson query, List<SampledIndex> indexes, boolean hides) {}
+      long charge,
+      RawJson settings,
+      RawJson query,
+      List<SampledIndex> indexes,
+      boolean hides,
+      @Nullable RawJson metadata) {}
 
-  record SampledIndex(String path, long charge, String name, RawJson settings) {}
+  record SampledIndex(
+      String path, long charge, String name, RawJson settings, @Nullable RawJson metadata) {}
 }

@@ -272,7 +272,7 @@ class SupervisedEngineTest {
   }
 
   private static CompletableFuture<?> open(SupervisedEngine engine, String view) {
-    var segment = new EngineCall.Segment("a", 0, 1, List.of());
+    var segment = new EngineCall.Segment("a", 0, 1, List.of(), null);
     return engine.open(new EngineCall.Open(view, EMPTY, List.of(segment)));
   }
 

@@ -103,10 +103,12 @@ final class ExternalChanges {
    */
   private Change withWantedRevisions(BuildRules rules, Change change) throws IOException {
     return switch (change) {
-      case Change.Seal seal -> new Change.Seal(withWantedRevisions(rules, seal.segments()));
+      case Change.Seal seal ->
+          new Change.Seal(
+              withWantedRevisions(rules, seal.segments()), seal.remove(), seal.reindex());
       case Change.Compact it ->
           new Change.Compact(it.inputs(), withWantedRevisions(rules, it.outputs()), it.gather());
-      case Change.Swap _, Change.Fold _, Change.Flush _ -> change;
+      case Change.Swap _, Change.Withdraw _, Change.Fold _, Change.Flush _ -> change;
     };
   }
 

@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class EngineCheckTest {
+  private static final Path SMALLEST = Path.of("../../examples/smallest-engine/engine.py");
+
   @Test
   void passesARightEngine() {
     Cli.Result result = check(SumEngine.command(Flaw.NONE));
@@ -43,10 +45,21 @@ class EngineCheckTest {
 
   @Test
   void anEngineMayNotTakeTheListsOrderForThatOfTheRows(@TempDir Path dir) throws IOException {
-    String right = Files.readString(Path.of("../../examples/smallest-engine/engine.py"));
+    String right = Files.readString(SMALLEST);
     Path wrong = Files.writeString(dir.resolve("engine.py"), right.replace("it[\"change\"]", "0"));
     assertThat(check(List.of("python3", wrong.toString())).out())
         .contains("BROKEN order", "12 passed, 1 failed");
+  }
+
+  @Test
+  void givesASamplesMetadataBackInEachOpen(@TempDir Path dir) throws IOException {
+    String needsIt =
+        Files.readString(SMALLEST)
+            .replace("\"hides\": True", "\"hides\": True, \"metadata\": {\"order\": \"change\"}")
+            .replace("it[\"change\"]", "it[it[\"metadata\"][\"order\"]]");
+    Path engine = Files.writeString(dir.resolve("engine.py"), needsIt);
+
+    assertThat(check(List.of("python3", engine.toString())).out()).contains("13 passed, 0 failed");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftRequest;
+import dev.tidemark.api.EngineAnswer;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.PublishRequest;
@@ -23,6 +24,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Reindex;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.StoredObject;
@@ -98,6 +100,107 @@ class OwnEngineTest {
     submit("sums", new Change.Compact(inputs, List.of(segment("sums", 0, 1, 300)), false));
     assertThat(Eventually.settled(client, "sums").bytes()).isEqualTo(2 << 20);
     assertThat(sum("sums", 0)).isEqualTo(321);
+  }
+
+  @Test
+  void oneSealAddsAndRemovesSegmentsAndIndexesAlsoInACopyThatFollows() throws IOException {
+    create("atomic");
+    seal("atomic", segment("atomic", 0, 1), segment("atomic", 1, 20));
+    var first = new Reindex(2, List.of(index("a", upload("atomic", 300))), List.of());
+    assertThat(
+            sum("atomic", submit("atomic", new Change.Seal(List.of(), List.of(), List.of(first)))))
+        .isEqualTo(321);
+    String draft =
+        client.admin().createDraft("atomic", "next", DraftRequest.CURRENT.following()).name();
+    Eventually.settled(client, draft);
+
+    var second = new Reindex(2, List.of(index("b", upload("atomic", 4_000))), List.of("a"));
+    var all = new Change.Seal(List.of(segment("atomic", 0, 50_000)), List.of(1L), List.of(second));
+    assertThat(sum("atomic", submit("atomic", all))).isEqualTo(54_020);
+    assertThat(Eventually.settled(client, "atomic").bytes()).isEqualTo(3 << 20);
+
+    long change = client.admin().publish("atomic", "next", PublishRequest.DEFAULTS);
+    assertThat(sum("atomic", change)).isEqualTo(54_020);
+    List<Long> ids = pieces("atomic").stream().map(Piece::id).toList();
+    assertThat(sum("atomic", submit("atomic", new Change.Seal(List.of(), ids, List.of()))))
+        .isZero();
+    assertThat(sum("atomic", client.admin().rollback("atomic", "before-" + change)))
+        .isEqualTo(54_020);
+    client.admin().drop("atomic");
+  }
+
+  @Test
+  void aSealWhoseIndexItRefusesRemovesNothingAndIsWithdrawnWhole() throws IOException {
+    create("undone");
+    long served = seal("undone", segment("undone", 0, 1), segment("undone", 1, 20));
+    Index bad = index("a", upload("undone", Files.writeString(dir.resolve("bad"), "no number")));
+    var reindex = new Reindex(2, List.of(bad), List.of());
+    long change = submit("undone", new Change.Seal(List.of(), List.of(1L), List.of(reindex)));
+
+    awaitRemedy("undone", "`tidemark segment withdraw undone " + change);
+    assertThat(sum("undone", served)).isEqualTo(21);
+    submit("undone", new Change.Withdraw(change));
+    assertThat(sum("undone", seal("undone", segment("undone", 0, 300)))).isEqualTo(321);
+    client.admin().drop("undone");
+  }
+
+  @Test
+  void openGivesTheMetadataOfSegmentsAndIndexes() throws IOException {
+    create("noted");
+    String seal =
+        """
+        {"type": "seal", "segments": [{"shards": "1", "rows": %s, "metadata": {"n": %s}}]}""";
+    String rows = Json.MAPPER.writeValueAsString(upload("noted", 0));
+    submit("noted", Json.MAPPER.readValue(seal.formatted(rows, 7), Change.class));
+    var index =
+        new Index("a", new IndexSettings.Opaque(Map.of()), upload("noted", 0), Map.of("n", 30));
+    var reindex = new Reindex(1, List.of(index), List.of());
+    long change = submit("noted", new Change.Seal(List.of(), List.of(), List.of(reindex)));
+
+    assertThat(client.query("noted", EngineQuery.of("metadata", change)).result())
+        .hasToString("37");
+    assertThat(pieces("noted").getFirst().content().metadata()).isEqualTo(Map.of("n", 7));
+    String more = Json.MAPPER.writeValueAsString(upload("noted", 0));
+    String exact = "0.12345678901234567890123";
+    sum("noted", submit("noted", Json.MAPPER.readValue(seal.formatted(more, exact), Change.class)));
+    assertThat(Json.MAPPER.writeValueAsString(pieces("noted"))).contains(exact);
+    String large = seal.formatted(rows, '"' + "x".repeat(1_024) + '"');
+    refused(() -> submit("noted", Json.MAPPER.readValue(large, Change.class)), "limit is 1024");
+    client.admin().drop("noted");
+  }
+
+  @Test
+  void aPinnedVersionIsReadFromAnyNodeAfterItsSegmentsAreFreed() throws IOException {
+    create("pinned");
+    long change = seal("pinned", segment("pinned", 0, 1), segment("pinned", 1, 20));
+    EngineAnswer first = client.query("pinned", EngineQuery.of("sum", change).pinned());
+    var replace = new Change.Seal(List.of(segment("pinned", 0, 300)), List.of(1L), List.of());
+    assertThat(sum("pinned", submit("pinned", replace))).isEqualTo(320);
+    assertThat(Eventually.settled(client, "pinned").bytes()).isEqualTo(2 << 20);
+
+    String path = "/v1/collections/pinned/query";
+    EngineQuery again = EngineQuery.of("sum", 0).at(first);
+    for (LocalProcess node : cluster.nodes()) {
+      assertThat(
+              new Http(node.url())
+                  .post(path, Json.MAPPER.writeValueAsString(again.pinned()))
+                  .body())
+          .contains("\"result\":21,", first.cursor());
+    }
+    EngineAnswer last = client.query("pinned", again);
+    assertThat(last.version()).isEqualTo(first.version());
+    assertThat(last.result()).hasToString("21");
+    assertThat(last.cursor()).isNull();
+
+    var http = new Http(cluster.url());
+    String other = "{\"query\": \"sum\", \"cursor\": \"%s\"}";
+    assertThat(http.post(path, other.formatted("nonsense")).status()).isEqualTo(400);
+    assertThat(http.post(path, other.formatted(first.cursor() + "0")).status()).isEqualTo(410);
+    client.admin().drop("pinned");
+  }
+
+  private static Index index(String name, StoredObject object) {
+    return new Index(name, new IndexSettings.Opaque(Map.of()), object);
   }
 
   @Test

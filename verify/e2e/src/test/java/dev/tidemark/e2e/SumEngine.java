@@ -147,6 +147,9 @@ public final class SumEngine {
     JsonNode segments = Objects.requireNonNull(views.get(view), view);
     switch (call.get("query").isString() ? call.get("query").asString() : "") {
       case "sum" -> {}
+      case "metadata" -> {
+        return metadataIn(segments, call.get("shards"));
+      }
       case "crash" -> Runtime.getRuntime().halt(7);
       case "hang" -> Thread.sleep(Long.MAX_VALUE);
       case "grow" -> {
@@ -163,6 +166,15 @@ public final class SumEngine {
             each -> flaw == Flaw.READS_EVERY_SHARD || shards.contains(each.get("shard").asInt()))
         .flatMap(each -> objectsOf(JSON.createArrayNode().add(each)))
         .mapToLong(sums::get)
+        .sum();
+  }
+
+  private static long metadataIn(JsonNode segments, JsonNode shards) {
+    return segments
+        .valueStream()
+        .filter(each -> shards.valueStream().anyMatch(each.get("shard")::equals))
+        .flatMap(each -> each.findValues("metadata").stream())
+        .mapToLong(each -> each.get("n").asLong())
         .sum();
   }
 

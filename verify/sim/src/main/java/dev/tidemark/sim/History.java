@@ -247,6 +247,7 @@ final class History {
       case Change.Swap _ -> sim.tally.swaps++;
       case Change.Fold _ -> sim.tally.folds++;
       case Change.Flush _ -> sim.tally.flushes++;
+      case Change.Withdraw _ -> throw new AssertionError("no simulated pipeline withdraws a seal");
     }
   }
 

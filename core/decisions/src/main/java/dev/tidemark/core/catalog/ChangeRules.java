@@ -8,6 +8,7 @@ import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Reindex;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -16,11 +17,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a change may be saved. The catalog applies only changes that passed. */
 public final class ChangeRules {
+  static final String BEING_REPLACED =
+      "all of its rows are being replaced, by a publish or a rollback";
+
   private ChangeRules() {}
 
   /** Throws a {@link TidemarkException} that says why, if the change is not valid now. */
@@ -46,29 +53,74 @@ public final class ChangeRules {
     boolean amends = OpaqueCompaction.sealAmendedBy(state, change).isPresent();
     if (opening != null
         && !(change instanceof Change.Seal || change instanceof Change.Flush)
+        && !(change instanceof Change.Withdraw)
         && !amends) {
-      throw conflict("all of its rows are being replaced, by a publish or a rollback");
+      throw conflict(BEING_REPLACED);
     }
     List<StoredObject> objects = change.objects();
     objects.forEach(object -> checkFile(catalog, state.spec(), object, floor));
-    if (new HashSet<>(objects).size() != objects.size()) {
+    if (hasRepeats(objects)) {
       throw bad("the change names an object twice");
     }
     switch (change) {
       case Change.Seal seal -> {
-        if (seal.segments().isEmpty()) {
+        if (seal.alters()) {
+          checkAlterations(state, seal);
+        } else if (seal.segments().isEmpty()) {
           throw bad("a seal needs at least one segment");
         }
         CollectionSpec spec = state.newestSpec();
         checkContents(spec, seal.segments(), spec.allShards(), _ -> false);
       }
       case Change.Compact compact when isOfSummary(compact) -> checkSummary(state, compact);
-      case Change.Compact compact when amends -> checkOutputs(state, compact);
+      case Change.Compact compact when amends -> {
+        requireUnaltered(state, compact.inputs().stream().map(Change.Input::segment));
+        checkOutputs(state, compact);
+      }
       case Change.Compact compact -> checkCompact(state, compact);
       case Change.Swap swap -> checkSwap(state, swap);
       case Change.Fold fold -> checkFold(state, fold);
       case Change.Flush flush -> checkFlush(state, flush);
+      case Change.Withdraw(long seal) -> {
+        if (!state.spec().opaque()) {
+          throw bad("only a seal of an opaque collection can be withdrawn");
+        }
+        if (Withdrawal.of(state, seal).isEmpty()) {
+          throw conflict("seal " + seal + " is not waiting to be served");
+        }
+      }
     }
+  }
+
+  private static void checkAlterations(CollectionState state, Change.Seal seal) {
+    if (!state.spec().opaque()) {
+      throw bad("only a seal of an opaque collection can have remove or reindex");
+    }
+    if (hasRepeats(Alterations.namedBy(seal))) {
+      throw bad("the change names a segment twice");
+    }
+    for (Reindex reindex : seal.reindex()) {
+      if (reindex.names().isEmpty() || hasRepeats(reindex.names())) {
+        throw bad("each reindex adds or removes at least one index, and names none twice");
+      }
+      reindex.add().forEach(index -> checkSettings(state.spec(), index));
+    }
+    Optional<String> obstacle = new Alterations(state).obstacleTo(seal);
+    if (obstacle.isPresent()) {
+      throw conflict(obstacle.get());
+    }
+  }
+
+  /** See {@link Alterations}. */
+  private static void requireUnaltered(CollectionState state, Stream<Long> segments) {
+    Optional<Long> altered = segments.filter(Alterations.waitingIn(state)::contains).findFirst();
+    if (altered.isPresent()) {
+      throw conflict("a seal that waits removes or reindexes segment " + altered.get());
+    }
+  }
+
+  private static boolean hasRepeats(List<?> values) {
+    return new HashSet<>(values).size() != values.size();
   }
 
   /**
@@ -189,6 +241,7 @@ public final class ChangeRules {
       if (content.shards().isEmpty() || !allowed.containsAll(content.shards())) {
         throw bad("a segment's shards must be among " + allowed);
       }
+      checkMetadata(spec, content.metadata());
       var indexed = new HashSet<String>();
       content.indexes().forEach(index -> indexed.add(index.field()));
       boolean distinct = indexed.size() == content.indexes().size();
@@ -220,12 +273,19 @@ public final class ChangeRules {
         .anyMatch(old -> old.settings().equals(index.settings()));
   }
 
+  private static void checkMetadata(CollectionSpec spec, @Nullable Object metadata) {
+    if (metadata != null && !spec.opaque()) {
+      throw bad("only the segments and indexes of an opaque collection have metadata");
+    }
+  }
+
   /** Once a rebuild has finished, no index with the old settings comes back. */
   private static void checkSettings(CollectionSpec spec, Index index) {
     if (spec.opaque() != (index.settings() instanceof IndexSettings.Opaque)) {
       throw bad(
           "an index's settings are {\"opaque\": ...} in an opaque collection, and only there");
     }
+    checkMetadata(spec, index.metadata());
     if (!spec.wants(index)) {
       throw conflict(
           "the index settings of "
@@ -238,6 +298,7 @@ public final class ChangeRules {
     if (compact.inputs().isEmpty()) {
       throw bad("a compaction needs at least one input");
     }
+    requireUnaltered(state, compact.inputs().stream().map(Change.Input::segment));
     Map<Long, ShardSet> taken = taken(state);
     for (Change.Input input : compact.inputs()) {
       ShardSet free =
@@ -290,6 +351,7 @@ public final class ChangeRules {
     if (state.current().piece(swap.segment()).isEmpty()) {
       throw conflict("segment " + swap.segment() + " is not in current");
     }
+    requireUnaltered(state, Stream.of(swap.segment()));
     for (Waiting change : state.waiting()) {
       if (replacesAllOf(swap, change)) {
         throw conflict("that index of segment " + swap.segment() + " is being replaced already");

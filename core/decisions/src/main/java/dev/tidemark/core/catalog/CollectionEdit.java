@@ -110,8 +110,13 @@ final class CollectionEdit {
     }
     switch (change) {
       case Change.Seal seal -> {
-        waiting.add(new Waiting.Seal(number, admit(seal.segments(), Segment.Origin.SEAL)));
+        List<Segment> segments = admit(seal.segments(), Segment.Origin.SEAL);
+        waiting.add(new Waiting.Seal(number, segments, null, null, Alterations.of(before, seal)));
         sealed();
+      }
+      case Change.Withdraw(long seal) -> {
+        Withdrawal withdrawal = Withdrawal.of(before, seal).orElseThrow();
+        waiting.set(waiting.indexOf(withdrawal.from()), withdrawal.rest());
       }
       case Change.Compact compact -> {
         var origin = compact.gather() ? Segment.Origin.GATHER : Segment.Origin.COMPACT;
@@ -494,7 +499,8 @@ final class CollectionEdit {
     trimTail();
     var entered = Set.copyOf(step.changes());
     if (!waiting.isEmpty()
-        && waiting.getFirst() instanceof Waiting.Seal(long number, var _, Transfer edition, var _)
+        && waiting.getFirst()
+            instanceof Waiting.Seal(long number, var _, Transfer edition, var _, var _)
         && edition != null
         && entered.contains(number)) {
       placement = placement.scaled(spec.shards(), edition.spec().shards());

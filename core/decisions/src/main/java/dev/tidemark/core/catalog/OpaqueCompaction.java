@@ -138,14 +138,6 @@ public final class OpaqueCompaction {
         Stream.concat(
                 old.segments().stream().filter(it -> !inputs.contains(it.id())), outputs.stream())
             .toList();
-    List<ShardSet> shards = segments.stream().map(it -> it.content().shards()).toList();
-    Transfer from = old.transfer();
-    return new Waiting.Seal(
-        old.number(),
-        segments,
-        from == null
-            ? null
-            : new Transfer(from.kind(), from.spec(), shards, from.placedShards(), from.after()),
-        old.followed());
+    return old.with(segments, old.alterations());
   }
 }

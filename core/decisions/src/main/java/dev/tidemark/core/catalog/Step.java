@@ -26,13 +26,20 @@ public record Step(Version version, List<Long> changes) {
     long flushed = base.tail().flushed();
     for (Waiting change : changes) {
       switch (change) {
-        case Waiting.Seal(long seal, var _, Transfer edition, var _) when edition != null -> {
+        case Waiting.Seal(long seal, var _, Transfer edition, var _, var _)
+            when edition != null -> {
           through = seal;
           flushed = seal;
           pieces = Pieces.NONE;
           views = Collections.nCopies(edition.spec().shards(), number);
         }
-        case Waiting.Seal seal -> through = seal.number();
+        case Waiting.Seal seal -> {
+          through = seal.number();
+          for (Alteration each : seal.alterations()) {
+            pieces = edit(pieces, each.segment(), each::applyTo);
+            changed = changed.union(each.shards());
+          }
+        }
         case Waiting.Compaction flush when flush.flushesTail() -> {
           flushed = flush.flushes();
           through = Math.max(through, flushed);

@@ -12,6 +12,8 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A saved change that is not yet in current. Seals enter in order, and replacements in any. */
@@ -30,8 +32,21 @@ public sealed interface Waiting {
       long number,
       List<Segment> segments,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer transfer,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Followed followed)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Followed followed,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Alteration> alterations)
       implements Waiting {
+    public Seal {
+      alterations = Objects.requireNonNullElse(alterations, List.of()); // Formats 1 to 4 have none.
+    }
+
+    public Seal(
+        long number,
+        List<Segment> segments,
+        @Nullable Transfer transfer,
+        @Nullable Followed followed) {
+      this(number, segments, transfer, followed, List.of());
+    }
+
     public Seal(long number, List<Segment> segments, @Nullable Transfer transfer) {
       this(number, segments, transfer, null);
     }
@@ -53,7 +68,22 @@ public sealed interface Waiting {
     }
 
     Seal with(Followed mark) {
-      return new Seal(number, segments, transfer, mark);
+      return new Seal(number, segments, transfer, mark, alterations);
+    }
+
+    /** An opaque collection's seal, once its writer has taken back or replaced some of it. */
+    Seal with(List<Segment> others, List<Alteration> left) {
+      List<ShardSet> shards = others.stream().map(it -> it.content().shards()).toList();
+      Transfer from =
+          transfer == null
+              ? null
+              : new Transfer(
+                  transfer.kind(),
+                  transfer.spec(),
+                  shards,
+                  transfer.placedShards(),
+                  transfer.after());
+      return new Seal(number, others, from, followed, left);
     }
 
     public boolean isFollowed() {
@@ -136,6 +166,11 @@ public sealed interface Waiting {
     return this instanceof Compaction compaction && compaction.flushes() > 0;
   }
 
+  /** What it does to older segments, if it is a seal. */
+  default List<Alteration> alterations() {
+    return List.of();
+  }
+
   /** The segments that it adds. */
   default List<Segment> added() {
     return switch (this) {
@@ -156,7 +191,10 @@ public sealed interface Waiting {
   default List<StoredObject> objects() {
     return this instanceof Swap swap
         ? List.of(swap.index().object())
-        : added().stream().flatMap(segment -> segment.content().objects().stream()).toList();
+        : Stream.concat(
+                added().stream().flatMap(segment -> segment.content().objects().stream()),
+                alterations().stream().flatMap(each -> each.objects().stream()))
+            .toList();
   }
 
   /** What a node that holds {@code held} must load for it. */
@@ -168,6 +206,11 @@ public sealed interface Waiting {
     for (Segment segment : added()) {
       if (segment.content().shards().intersects(held)) {
         objects.addAll(segment.content().objects());
+      }
+    }
+    for (Alteration each : alterations()) {
+      if (each.shards().intersects(held)) {
+        objects.addAll(each.objects());
       }
     }
     return objects;

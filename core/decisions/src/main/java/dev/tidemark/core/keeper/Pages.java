@@ -100,11 +100,11 @@ final class Pages {
     var pieces = new ArrayList<>(page.common);
     long bytes = ledger.bytesToLoad(page.common);
     long least = bytes;
+    // An own engine's segments may hide each other's rows, so it is given all of them at once.
+    boolean whole = page.slice.spec().opaque() || !page.reader.readsInParts();
     for (List<Piece> segment : page.unread.values()) {
       long more = ledger.bytesToLoad(segment);
-      if (more == 0
-          || bytes + more <= (bytes == least ? room : room / 2)
-          || !page.reader.readsInParts()) {
+      if (more == 0 || bytes + more <= (bytes == least ? room : room / 2) || whole) {
         pieces.addAll(segment);
         bytes += more;
       }

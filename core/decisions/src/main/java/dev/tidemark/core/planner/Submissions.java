@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.Alterations;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
@@ -54,7 +55,8 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
     ChangeRules.check(
         planner.catalog(), state, call.change(), superseded, planner.uploads().floorFor(call));
     CatalogRecord.Saved saved = CallRules.saved(state.spec(), call);
-    if (call.change() instanceof Change.Seal(List<Content> segments)) {
+    if (call.change() instanceof Change.Seal seal) {
+      List<Content> segments = Alterations.loadedFor(state, seal);
       Intake intake = Intake.of(segments, call.writes());
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.whenBuilt(runtime, intake != Intake.ROWS).ifPresent(why -> refuse(runtime, why));
@@ -73,11 +75,14 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
             .gate()
             .admit(call.writes().stream().map(Call.Write::key).toList(), outputs, Intake.ROWS);
       }
-    } else if (call.external() && state.waiting().size() >= MAX_WAITING) {
+    } else if (call.external()
+        && !(call.change() instanceof Change.Withdraw)
+        && state.waiting().size() >= MAX_WAITING) {
       refuse(runtime, PushBack.waiting(runtime));
     }
     superseded.forEach(runtime.losses()::discard);
-    if (call.change() instanceof Change.Seal) {
+    // One that names segments has seen what the draft carries, as a compaction has.
+    if (call.change() instanceof Change.Seal seal && !seal.alters()) {
       trails.writing(runtime);
     }
     runtime.save(saved);

@@ -9,7 +9,10 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Reindex;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -114,9 +117,7 @@ class OpaqueCompactionTest {
         .hasMessageContaining("not in current");
     compact(SHOP, bad, Map.of(0, 20, 4, 20));
     assertThatThrownBy(() -> compact(SHOP, bad, Map.of())).hasMessageContaining("not in current");
-    node.loadsBefore = Long.MAX_VALUE;
-    node.touchAll();
-    rig.pass(2_000);
+    finishLoading(node);
 
     for (String name : List.of(SHOP, DRAFT)) {
       assertThat(shownBy(served(name))).isEqualTo(Map.of(0, 3, 1, 2, 4, 20));
@@ -134,6 +135,96 @@ class OpaqueCompactionTest {
     assertThatThrownBy(() -> replace(SHOP, saved(SHOP).subList(1, 2), List.of(huge)))
         .isInstanceOf(TidemarkException.class);
     assertThat(shownBy(saved(SHOP))).isEqualTo(Map.of(0, 2));
+  }
+
+  @Test
+  void aSealAltersServedAndWaitingSegmentsInOneVersionAlsoInACopyThatFollows() {
+    seal(SHOP, Map.of(0, 1));
+    makeFollowingCopy();
+    FakeNode node = stopLoading();
+    seal(SHOP, Map.of(1, 2));
+    Index marks = index("marks", 1_000);
+    submit(new Change.Seal(segments(SHOP, Map.of(4, 3)), List.of(1L), List.of(adding(2, marks))));
+
+    assertThat(shownBy(served(SHOP))).isEqualTo(Map.of(0, 1));
+    assertThat(shownBy(SavedRows.of(rig.state(SHOP)).pieces())).isEqualTo(Map.of(1, 2, 4, 3));
+    assertThat(rig.state(SHOP).files()).contains(marks.object().file());
+    finishLoading(node);
+    for (String name : List.of(SHOP, DRAFT)) {
+      assertThat(shownBy(served(name))).isEqualTo(Map.of(1, 2, 4, 3));
+      assertThat(served(name).getFirst().content().indexes()).containsExactly(marks);
+    }
+    assertThat(rig.state(DRAFT).trail().orElseThrow().missed()).isNull();
+  }
+
+  @Test
+  void aDraftThatCannotTakeARemovalOverHasMissedIt() {
+    seal(SHOP, Map.of(0, 1));
+    makeFollowingCopy();
+    compact(DRAFT, served(DRAFT), Map.of(0, 1));
+    submit(removing(1));
+    assertThat(rig.state(DRAFT).trail().orElseThrow().missed()).contains("seal that removes");
+  }
+
+  @Test
+  void noSegmentWaitsForBothASealAndAReplacement() {
+    seal(SHOP, Map.of(0, 1, 1, 1, 2, 1));
+    stopLoading();
+    submit(removing(1));
+    compact(SHOP, served(SHOP).subList(1, 2), Map.of(1, 1));
+    submit(new Change.Swap(3, index("marks", 1_000)));
+    seal(SHOP, Map.of(5, 1));
+    List<Piece> newest = List.of(saved(SHOP).getLast());
+    submit(removing(newest.getFirst().id()));
+
+    assertThatThrownBy(() -> compact(SHOP, served(SHOP).subList(0, 1), Map.of(0, 1)))
+        .hasMessageContaining("a seal that waits");
+    assertThatThrownBy(() -> compact(SHOP, newest, Map.of(5, 1)))
+        .hasMessageContaining("a seal that waits");
+    assertThatThrownBy(() -> submit(new Change.Swap(1, index("marks", 1_000))))
+        .hasMessageContaining("a seal that waits");
+    assertThatThrownBy(() -> submit(removing(1))).hasMessageContaining("is gone");
+    assertThatThrownBy(() -> submit(removing(2))).hasMessageContaining("compaction that waits");
+    assertThatThrownBy(() -> submit(reindexing(3, index("marks", 1_000))))
+        .hasMessageContaining("waits for a swap");
+  }
+
+  @Test
+  void aSealsIndexesNeedRoomAndItsRemovalsNone() {
+    seal(SHOP, Map.of(0, 1));
+    assertThatThrownBy(() -> submit(reindexing(1, index("huge", 2_000 * MB))))
+        .hasMessageContaining("lacks");
+    rig.call(new Call.SetQuota(SHOP, 1L));
+    submit(removing(1));
+    assertThat(served(SHOP)).isEmpty();
+  }
+
+  private Index index(String name, long bytes) {
+    StoredObject object = rig.content(SHOP, ShardSet.of(0), 1, bytes).rows();
+    return new Index(name, new IndexSettings.Opaque(Map.of()), object);
+  }
+
+  private static Reindex adding(long segment, Index index) {
+    return new Reindex(segment, List.of(index), List.of());
+  }
+
+  private static Change reindexing(long segment, Index index) {
+    return new Change.Seal(List.of(), List.of(), List.of(adding(segment, index)));
+  }
+
+  private static Change removing(long segment) {
+    return new Change.Seal(List.of(), List.of(segment), List.of());
+  }
+
+  private void submit(Change change) {
+    rig.call(Call.Submit.of(rig.state(SHOP).spec(), List.of(), change, true));
+    rig.pass(200);
+  }
+
+  private void finishLoading(FakeNode node) {
+    node.loadsBefore = Long.MAX_VALUE;
+    node.touchAll();
+    rig.pass(2_000);
   }
 
   private void makeFollowingCopy() {

@@ -252,7 +252,7 @@ public final class Loader implements AutoCloseable {
     load.fetched();
     try {
       // Each page of a pinned cursor opens its files anew, and must not read them through.
-      return pinned.containsKey(object)
+      return pinned.containsKey(object) && !load.spec().opaque()
           ? engines.builtIn.memory.open(object, hold.file(), true)
           : engines.of(load.spec()).load(load.spec(), object, hold.file(), () -> mend(hold, peers));
     } catch (IOException | RuntimeException e) {

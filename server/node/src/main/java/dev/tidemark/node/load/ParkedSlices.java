@@ -20,13 +20,17 @@ public final class ParkedSlices {
     this.builtIn = builtIn;
   }
 
-  /** Returns the bytes that its marks will take. */
+  /** Returns the bytes that its marks will take. An own engine's slice has none. */
   public long park(ParkedSlice slice, View opened) {
-    return files.park(slice, ((View.InProcess) opened).slice().liveRows().allDead());
+    return opened instanceof View.InProcess view
+        ? files.park(slice, view.slice().liveRows().allDead())
+        : 0;
   }
 
   public void unpark(ParkedSlice slice) {
-    files.unpark(slice);
+    if (!slice.spec().opaque()) {
+      files.unpark(slice);
+    }
   }
 
   public boolean opensInParts() {

@@ -168,15 +168,20 @@ public final class ProcessEngine implements ServingEngine {
       @Nullable View lender,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
-    String view = snapshot.spec().name() + "#" + views.incrementAndGet();
-    List<EngineCall.Segment> segments =
-        snapshot.pieces().stream().map(ProcessEngine::segment).toList();
-    var open = new EngineCall.Open(view, settingsOf(snapshot.spec()), segments);
+    return open(snapshot.spec(), snapshot.pieces())
+        .thenApply(view -> new Opened<View>(view, List.of()));
+  }
+
+  /** Opens a view of loaded pieces, which its caller closes. */
+  public CompletableFuture<View.Named> open(CollectionSpec spec, List<Piece> pieces) {
+    String view = spec.name() + "#" + views.incrementAndGet();
+    List<EngineCall.Segment> segments = pieces.stream().map(ProcessEngine::segment).toList();
+    var open = new EngineCall.Open(view, settingsOf(spec), segments);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            open(snapshot.spec(), open);
-            return new Opened<View>(new View.Named(view), List.of());
+            open(spec, open);
+            return new View.Named(view);
           } catch (IOException e) {
             throw new CompletionException(e);
           }
@@ -342,13 +347,21 @@ public final class ProcessEngine implements ServingEngine {
         nameOf(piece.content().rows()),
         piece.shards().first(),
         piece.segment().change(),
-        piece.content().indexes().stream().map(ProcessEngine::index).toList());
+        piece.content().indexes().stream().map(ProcessEngine::index).toList(),
+        jsonOf(piece.content().metadata()));
   }
 
   private static EngineCall.Index index(Index index) {
     Object settings = ((IndexSettings.Opaque) index.settings()).opaque();
     return new EngineCall.Index(
-        nameOf(index.object()), index.field(), new RawJson(Json.write(settings)));
+        nameOf(index.object()),
+        index.field(),
+        new RawJson(Json.write(settings)),
+        jsonOf(index.metadata()));
+  }
+
+  private static @Nullable RawJson jsonOf(@Nullable Object metadata) {
+    return metadata == null ? null : new RawJson(Json.write(metadata));
   }
 
   private static RawJson settingsOf(CollectionSpec spec) {

@@ -48,31 +48,7 @@ final class ParkedPage implements PageReader {
   @Override
   public void read(ParkedSlice slice, List<Piece> pieces, boolean last, Consumer<Boolean> ended) {
     var _ =
-        parked
-            .opener(slice, pieces)
-            .thenCompose(
-                opener ->
-                    threads.run(
-                        ask.collection(),
-                        USUAL_MICROS,
-                        false,
-                        ask.deadlineNanos(),
-                        attempt -> {
-                          ask.requireWanted();
-                          Queries queries =
-                              ((BuiltInSearch) ask.compile().apply(slice.spec())).queries();
-                          List<Partial> more =
-                              queries.search(
-                                  opener.apply(attempt.heap),
-                                  shards,
-                                  attempt,
-                                  attempt.heap,
-                                  IdleCores.NONE);
-                          found = found == null ? more : queries.add(found, more);
-                          return last
-                              ? Optional.of(ShardResult.of(found, ask.forPeer()))
-                              : Optional.<ShardResult>empty();
-                        }))
+        (slice.spec().opaque() ? searchWhole(slice, pieces) : searchPart(slice, pieces, last))
             .whenComplete(
                 (all, failure) -> {
                   ended.accept(failure == null);
@@ -82,6 +58,44 @@ final class ParkedPage implements PageReader {
                     result.complete(slice.part(ask.node(), shards, all.get()));
                   }
                 });
+  }
+
+  private CompletableFuture<Optional<ShardResult>> searchWhole(
+      ParkedSlice slice, List<Piece> pieces) {
+    return CompletableFuture.completedFuture(slice.spec())
+        .thenApply(ask.compile())
+        .thenCompose(search -> ((ProcessSearch) search).searchOnce(pieces, shards, ask))
+        .thenApply(Optional::of);
+  }
+
+  /** Gives nothing until the last part. */
+  private CompletableFuture<Optional<ShardResult>> searchPart(
+      ParkedSlice slice, List<Piece> pieces, boolean last) {
+    return parked
+        .opener(slice, pieces)
+        .thenCompose(
+            opener ->
+                threads.run(
+                    ask.collection(),
+                    USUAL_MICROS,
+                    false,
+                    ask.deadlineNanos(),
+                    attempt -> {
+                      ask.requireWanted();
+                      Queries queries =
+                          ((BuiltInSearch) ask.compile().apply(slice.spec())).queries();
+                      List<Partial> more =
+                          queries.search(
+                              opener.apply(attempt.heap),
+                              shards,
+                              attempt,
+                              attempt.heap,
+                              IdleCores.NONE);
+                      found = found == null ? more : queries.add(found, more);
+                      return last
+                          ? Optional.of(ShardResult.of(found, ask.forPeer()))
+                          : Optional.<ShardResult>empty();
+                    }));
   }
 
   private static Throwable explained(Throwable failure) {

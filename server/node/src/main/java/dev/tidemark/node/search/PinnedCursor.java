@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 record PinnedCursor(String position, String node, long id, long version) {
   static @Nullable PinnedCursor parse(@Nullable String cursor) {
-    if (cursor == null || cursor.indexOf('.') < 0) {
-      return null;
-    }
+    return cursor == null || cursor.indexOf('.') < 0 ? null : require(cursor);
+  }
+
+  static PinnedCursor require(String cursor) {
     String[] parts = cursor.split("\\.", 4);
     try {
       return new PinnedCursor(

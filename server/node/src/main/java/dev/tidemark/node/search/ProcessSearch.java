@@ -7,6 +7,7 @@ import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.engine.process.EngineCall;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.node.load.ProcessEngine;
 import dev.tidemark.node.load.View;
@@ -25,28 +26,39 @@ record ProcessSearch(ProcessEngine engine, EngineMerges merges, CollectionSpec s
 
   @Override
   public CompletableFuture<List<Part<ShardResult>>> search(Work work) {
-    long leftMs =
-        Math.max(1, TimeUnit.NANOSECONDS.toMillis(work.ask().deadlineNanos() - System.nanoTime()));
     var parts = new ArrayList<CompletableFuture<Part<ShardResult>>>();
     for (int i = 0; i < work.views().size(); i++) {
       PinnedSnapshot<View> slice = work.slices().get(i);
       ShardSet shards = work.views().get(i).shards();
-      String view = ((View.Named) slice.opened()).name();
       parts.add(
-          engine
-              .search(
-                  spec,
-                  new EngineCall.Search(view, shards.stream().boxed().toList(), query, leftMs))
-              .thenApply(
-                  found ->
-                      slice.part(
-                          work.ask().node(),
-                          shards,
-                          ShardResult.fromBytes(List.of(found.bytes())))));
+          search((View.Named) slice.opened(), shards, work.ask())
+              .thenApply(found -> slice.part(work.ask().node(), shards, found)));
     }
     // This waits for all of them even if one fails, since the slices are released when it ends.
     return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
         .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<ShardResult> search(
+      View.Named view, ShardSet shards, ShardServer.Ask ask) {
+    long leftMs =
+        Math.max(1, TimeUnit.NANOSECONDS.toMillis(ask.deadlineNanos() - System.nanoTime()));
+    return engine
+        .search(
+            spec,
+            new EngineCall.Search(view.name(), shards.stream().boxed().toList(), query, leftMs))
+        .thenApply(found -> ShardResult.fromBytes(List.of(found.bytes())));
+  }
+
+  /** Searches a parked slice's loaded pieces, in a view that is closed by the time this ends. */
+  CompletableFuture<ShardResult> searchOnce(
+      List<Piece> pieces, ShardSet shards, ShardServer.Ask ask) {
+    CompletableFuture<View.Named> opened = engine.open(spec, pieces);
+    return opened.thenCompose(
+        view ->
+            opened
+                .thenCompose(_ -> search(view, shards, ask))
+                .whenComplete((_, _) -> engine.close(view)));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.api.EngineAnswer;
+import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.api.SearchRequest;
@@ -136,7 +138,10 @@ public final class SearchService {
   }
 
   private static @Nullable PinnedCursor pinOf(SearchCall call) {
-    return call instanceof SearchRequest one ? PinnedCursor.parse(one.cursor()) : null;
+    String cursor = call.cursor();
+    return call instanceof EngineQuery && cursor != null
+        ? PinnedCursor.require(cursor)
+        : PinnedCursor.parse(cursor);
   }
 
   private Intake intake() {
@@ -174,11 +179,12 @@ public final class SearchService {
       if (pinned == null) {
         Long seen = given.minVersion() == 0 ? null : given.minVersion();
         request = given;
-        read =
-            new Read.Current(
-                seen, given.minChange(), given instanceof SearchRequest one && one.pin());
+        read = new Read.Current(seen, given.minChange(), given.pin());
       } else {
-        request = given.searches().getFirst().toBuilder().cursor(pinned.position()).build();
+        request =
+            given instanceof SearchRequest one
+                ? one.toBuilder().cursor(pinned.position()).build()
+                : given;
         read = new Read.NextPage(pinned.id(), pinned.version());
       }
     }
@@ -311,9 +317,7 @@ public final class SearchService {
               .thenCompose(parts -> compiled.merge(parts, leftMs))
               .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               .exceptionallyCompose(Admitted::mergeFailed)
-              .thenApply(
-                  body ->
-                      answer.cursor() == 0 ? body : pinned((SearchResponse) body, answer.cursor()))
+              .thenApply(body -> answer.cursor() == 0 ? body : withPin(body, answer.cursor()))
               .thenApply(Json::write)
               .whenComplete(outcome::give);
     }
@@ -324,6 +328,22 @@ public final class SearchService {
               ? new TidemarkException(
                   ErrorCode.TIMEOUT, "the engine did not merge its parts in time")
               : failure);
+    }
+
+    private Object withPin(Object body, long cursor) {
+      return body instanceof EngineAnswer answer
+          ? pinned(answer, cursor)
+          : pinned((SearchResponse) body, cursor);
+    }
+
+    /** Only its caller knows which query is the last: the one that does not pin again. */
+    private EngineAnswer pinned(EngineAnswer answer, long cursor) {
+      if (!request.pin()) {
+        entry.finishCursor(cursor);
+        return answer;
+      }
+      var pin = new PinnedCursor("query", wire.id(), cursor, answer.version());
+      return new EngineAnswer(answer.version(), answer.through(), answer.result(), pin.toString());
     }
 
     private SearchResponse pinned(SearchResponse page, long cursor) {

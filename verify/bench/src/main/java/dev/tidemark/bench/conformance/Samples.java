@@ -1,5 +1,6 @@
 package dev.tidemark.bench.conformance;
 
+import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.process.EngineCall;
 import dev.tidemark.engine.process.EngineCall.Sampled;
 import dev.tidemark.engine.process.EngineProcess;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Has a user's engine write segments of numbers, and uploads them as a pipeline would. */
 public final class Samples implements AutoCloseable {
@@ -57,14 +59,32 @@ public final class Samples implements AutoCloseable {
         indexes =
             List.of(
                 new Index(
-                    index.name(), settings, upload(rules, Path.of(index.path()), index.charge())));
+                    index.name(),
+                    settings,
+                    upload(rules, Path.of(index.path()), index.charge()),
+                    valueOf(index.metadata())));
       }
       StoredObject rows = upload(rules, file, sampled.charge());
       Trees.delete(folder);
-      return new Content(ShardSet.of(shard), numbers.size(), 0, rows, indexes);
+      return new Content(
+          ShardSet.of(shard),
+          numbers.size(),
+          0,
+          rows,
+          indexes,
+          0,
+          false,
+          List.of(),
+          null,
+          null,
+          valueOf(sampled.metadata()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static @Nullable Object valueOf(@Nullable RawJson metadata) {
+    return metadata == null ? null : metadata.as(Object.class);
   }
 
   private Sampled write(Path file, Map<String, Long> numbers) {

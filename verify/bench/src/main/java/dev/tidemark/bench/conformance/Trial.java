@@ -132,9 +132,17 @@ final class Trial {
               .skip(build)
               .limit(1)
               .map(
-                  each -> new EngineCall.Index(index(segment, build), each.name(), each.settings()))
+                  each ->
+                      new EngineCall.Index(
+                          index(segment, build), each.name(), each.settings(), each.metadata()))
               .toList();
-      listed.add(new EngineCall.Segment(object(segment), segment % 2, segment + 1L, indexes));
+      listed.add(
+          new EngineCall.Segment(
+              object(segment),
+              segment % 2,
+              segment + 1L,
+              indexes,
+              samples.get(segment).metadata()));
     }
     return new EngineCall.Open(view, settings(), listed);
   }
@@ -148,7 +156,7 @@ final class Trial {
     for (EngineCall.Segment it : opening(view, 0, segments.toArray(Integer[]::new)).segments()) {
       listed.add(
           new EngineCall.Segment(
-              it.object(), it.shard(), changes.get(listed.size()), it.indexes()));
+              it.object(), it.shard(), changes.get(listed.size()), it.indexes(), it.metadata()));
     }
     views.put(view, segments.stream().filter(it -> it != hidden || !hides()).toList());
     must(new EngineCall.Open(view, settings(), listed));

@@ -1,28 +1,42 @@
 package dev.tidemark.core.planner.draft;
 
+import dev.tidemark.core.catalog.Alterations;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.Withdrawal;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Reindex;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * Finds what a pipeline's compaction or swap of a collection is in a draft that shares its files.
+ * Finds what a pipeline's change of a collection's segments is in a draft that shares its files.
  */
 record Replacements(CollectionState collection, CollectionState draft) {
+  /** No segment has this id. */
+  private static final long NO_TWIN = 0;
+
   /**
    * Empty unless the draft has all the change's inputs just as the collection did, served or
    * waiting, replaces none, and has none of its own segments between them.
    */
   Optional<Change> inDraft(Change change) {
+    if (change instanceof Change.Withdraw(long seal)) {
+      return ofWithdrawn(Withdrawal.of(collection, seal).orElseThrow());
+    }
     return OpaqueCompaction.sealAmendedBy(collection, change)
         .map(seal -> ofWaiting(seal, (Change.Compact) change))
         .orElseGet(() -> ofServed(change))
@@ -43,7 +57,7 @@ record Replacements(CollectionState collection, CollectionState draft) {
     List<Change.Input> twins =
         draft.waiting().stream()
             .flatMap(each -> each.pieces().stream())
-            .filter(piece -> contents.contains(piece.content()))
+            .filter(piece -> contents.contains(piece.content()) && !isBeingReplaced(piece))
             .map(Replacements::inputOf)
             .toList();
     Change own = new Change.Compact(twins, compact.outputs(), compact.gather());
@@ -74,8 +88,42 @@ record Replacements(CollectionState collection, CollectionState draft) {
             ? Optional.of(new Change.Compact(inputs, compact.outputs(), compact.gather()))
             : Optional.empty();
       }
-      case Change.Seal _, Change.Fold _, Change.Flush _ -> Optional.empty();
+      case Change.Seal seal -> ofAltering(seal);
+      case Change.Withdraw _, Change.Fold _, Change.Flush _ -> Optional.empty();
     };
+  }
+
+  /** A copy that was made while the seal waited has its alterations for good. */
+  private Optional<Change> ofWithdrawn(Withdrawal withdrawal) {
+    List<StoredObject> objects = withdrawal.objects();
+    return objects.stream()
+        .findFirst()
+        .flatMap(any -> Withdrawal.of(draft, any))
+        .filter(twin -> twin.objects().equals(objects))
+        .filter(twin -> twin.from().alterations().size() == withdrawal.from().alterations().size())
+        .map(twin -> new Change.Withdraw(twin.number()));
+  }
+
+  private Optional<Change> ofAltering(Change.Seal seal) {
+    var rules = new Alterations(draft);
+    var ids = new HashMap<Content, Long>();
+    rules
+        .sealed()
+        .pieces()
+        .forEach(piece -> ids.merge(piece.content(), piece.id(), (_, _) -> NO_TWIN));
+    Version named = new Alterations(collection).sealed();
+    UnaryOperator<Long> twin =
+        id -> ids.getOrDefault(named.piece(id).orElseThrow().content(), NO_TWIN);
+    var own =
+        new Change.Seal(
+            seal.segments(),
+            seal.remove().stream().map(twin).toList(),
+            seal.reindex().stream()
+                .map(it -> new Reindex(twin.apply(it.segment()), it.add(), it.remove()))
+                .toList());
+    return rules.obstacleTo(own).isEmpty() && draft.waiting().size() < Draft.MAX_WAITING
+        ? Optional.of(own)
+        : Optional.empty();
   }
 
   private Optional<Piece> twinOf(long segment, ShardSet shards) {
@@ -88,6 +136,7 @@ record Replacements(CollectionState collection, CollectionState draft) {
 
   private boolean isBeingReplaced(Piece piece) {
     return ChangeRules.taken(draft).containsKey(piece.id())
+        || Alterations.waitingIn(draft).contains(piece.id())
         || draft.waiting().stream()
             .anyMatch(each -> each instanceof Waiting.Swap swap && swap.segment() == piece.id());
   }

@@ -142,8 +142,8 @@ public final class Trails {
         .filter(Call.Write::byFilter)
         .findAny()
         .ifPresent(write -> refilter(collection, write));
-    boolean seal = call.change() instanceof Change.Seal;
-    if (!seal && !source.opaque()) {
+    boolean onlyAdds = call.change() instanceof Change.Seal seal && !seal.alters();
+    if (!onlyAdds && !source.opaque()) {
       return; // It changes no row, as the cluster has checked even of a pipeline's.
     }
     long change = collection.state().counters().change();
@@ -151,7 +151,7 @@ public final class Trails {
       CollectionRuntime draft = runtimes.get(name);
       if (!takesWrites(draft)) {
         continue;
-      } else if (!seal) {
+      } else if (!onlyAdds) {
         replace(draft, before, call.change(), change);
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
@@ -184,8 +184,8 @@ public final class Trails {
   }
 
   /**
-   * Gives an opaque draft a pipeline's compaction or swap. Only a copy that follows has the
-   * collection's files in their order.
+   * Gives an opaque draft a pipeline's change that names older segments. Only a copy that follows
+   * has the collection's files in their order.
    */
   private void replace(
       CollectionRuntime draft, CollectionState collection, Change change, long number) {
@@ -200,7 +200,13 @@ public final class Trails {
           new CatalogRecord.Saved(
               draft.name(), own.get(), List.of(), 0, List.of(), Map.of(), external));
     } else {
-      miss(draft, "a pipeline's compaction or swap, change " + number);
+      String kind =
+          switch (change) {
+            case Change.Seal _ -> "seal that removes or reindexes";
+            case Change.Withdraw _ -> "withdrawal";
+            default -> "compaction or swap";
+          };
+      miss(draft, "a pipeline's %s, change %d".formatted(kind, number));
     }
   }
 

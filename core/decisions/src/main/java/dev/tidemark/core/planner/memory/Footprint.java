@@ -125,7 +125,9 @@ public final class Footprint {
     ShardSet shards = placed.scaled(state.spec().shards(), state.newestSpec().shards());
     long charge = 0;
     for (Waiting.Seal seal : seals) {
-      if (seal.transfer() == null) {
+      if (!seal.alterations().isEmpty()) {
+        charge += seal.chargeFor(shards);
+      } else if (seal.transfer() == null) {
         for (Segment segment : seal.segments()) {
           charge += segment.content().shards().intersects(shards) ? segment.content().charge() : 0;
         }

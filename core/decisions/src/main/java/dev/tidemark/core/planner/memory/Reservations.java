@@ -137,6 +137,7 @@ public final class Reservations {
       Ask ask = ask(seal);
       boolean onlyDeletes =
           seal.transfer() == null
+              && seal.alterations().isEmpty()
               && seal.segments().stream().map(Segment::content).allMatch(Intake::hasOnlyDeletes);
       ask.claims()
           .replaceAll(

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.runtime;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.OpaqueCompaction;
+import dev.tidemark.core.catalog.Withdrawal;
 import dev.tidemark.core.planner.barrier.Barrier;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.compaction.Compaction;
@@ -123,6 +124,9 @@ public record CollectionRuntime(
   /** Records a change. A seal that it takes segments from leaves next, and asks for room anew. */
   public void save(CatalogRecord.Saved saved) {
     OpaqueCompaction.sealAmendedBy(state(), saved.change()).ifPresent(losses::unload);
+    if (saved.change() instanceof Change.Withdraw(long seal)) {
+      losses.unload(Withdrawal.of(state(), seal).orElseThrow().from());
+    }
     replicas.record(saved);
     if (state().spec().opaque() && saved.change() instanceof Change.Compact) {
       replicas.record(new CatalogRecord.Positioned(name()));

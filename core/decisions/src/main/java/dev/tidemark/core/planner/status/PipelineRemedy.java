@@ -3,7 +3,7 @@ package dev.tidemark.core.planner.status;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.model.Segment;
+import dev.tidemark.core.catalog.Withdrawal;
 import dev.tidemark.model.StoredObject;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,15 +37,12 @@ record PipelineRemedy(CollectionState state, StoredObject object) {
     if (!state.spec().opaque() || (seal.opensEdition() && state.draft() == null)) {
       return Optional.empty();
     }
-    return seal.segments().stream()
-        .filter(segment -> segment.content().objects().contains(object))
-        .findFirst()
-        .map(this::withdrawal);
+    return Withdrawal.of(state, object).map(this::withdrawal);
   }
 
-  private String withdrawal(Segment segment) {
+  private String withdrawal(Withdrawal of) {
     return "withdraw the seal with `tidemark segment withdraw %s %d`, or submit a compaction that replaces its bad segment"
-        .formatted(state.spec().name(), segment.change());
+        .formatted(state.spec().name(), of.number());
   }
 
   private String engine() {

@@ -1,0 +1,112 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Reindex;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which segments of an opaque collection a new seal may remove, or give other indexes.
+ *
+ * <p>Seals enter in order, so one may alter whatever the seals before it leave. Compactions and
+ * swaps enter in any order. One that passed a seal would take a segment from under it, and bring
+ * back the rows that the seal removed. So no segment waits for both kinds at once ({@code
+ * OpaqueCompactionTest}).
+ */
+public final class Alterations {
+  private final CollectionState state;
+  private final Version sealed;
+
+  public Alterations(CollectionState state) {
+    this.state = state;
+    List<Waiting> seals = state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList();
+    sealed = Step.from(state.current(), 0, seals).version();
+  }
+
+  /** Current with every waiting seal. */
+  public Version sealed() {
+    return sealed;
+  }
+
+  /** The ids of the segments that a seal alters. */
+  public static List<Long> namedBy(Change.Seal seal) {
+    return Stream.concat(seal.remove().stream(), seal.reindex().stream().map(Reindex::segment))
+        .toList();
+  }
+
+  /** The same of all the waiting seals. */
+  public static Set<Long> waitingIn(CollectionState state) {
+    return state.waiting().stream()
+        .flatMap(change -> change.alterations().stream())
+        .map(Alteration::segment)
+        .collect(Collectors.toSet());
+  }
+
+  /** Why the seal cannot be saved now, if it cannot. */
+  public Optional<String> obstacleTo(Change.Seal seal) {
+    if (state.opening() != null) {
+      return Optional.of(ChangeRules.BEING_REPLACED);
+    }
+    Set<Long> taken = ChangeRules.taken(state).keySet();
+    for (long id : namedBy(seal)) {
+      if (sealed.piece(id).isEmpty() || taken.contains(id)) {
+        return Optional.of("segment " + id + " is gone, or is part of a compaction that waits");
+      }
+    }
+    for (Reindex reindex : seal.reindex()) {
+      Content content = sealed.piece(reindex.segment()).orElseThrow().content();
+      for (String name : reindex.remove()) {
+        if (content.index(name).isEmpty()) {
+          return Optional.of("segment " + reindex.segment() + " has no index " + name);
+        }
+      }
+      if (state.waiting().stream().anyMatch(change -> swapsAnIndexOf(change, reindex))) {
+        return Optional.of("that index of segment " + reindex.segment() + " waits for a swap");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean swapsAnIndexOf(Waiting change, Reindex reindex) {
+    return change instanceof Waiting.Swap swap
+        && swap.segment() == reindex.segment()
+        && reindex.names().contains(swap.index().field());
+  }
+
+  /** Those of a seal that has no obstacle. */
+  static List<Alteration> of(CollectionState state, Change.Seal seal) {
+    if (!seal.alters()) {
+      return List.of();
+    }
+    var rules = new Alterations(state);
+    return Stream.concat(
+            seal.remove().stream().map(id -> new Alteration(id, rules.shardsOf(id), null)),
+            seal.reindex().stream()
+                .map(it -> new Alteration(it.segment(), rules.shardsOf(it.segment()), it)))
+        .toList();
+  }
+
+  private ShardSet shardsOf(long segment) {
+    return sealed.piece(segment).orElseThrow().shards();
+  }
+
+  /**
+   * All that such a seal needs room for, with each index of an older segment as if it were a
+   * segment. What it removes is freed only once it is served, and so makes none of that room.
+   */
+  public static List<Content> loadedFor(CollectionState state, Change.Seal seal) {
+    var contents = new ArrayList<>(seal.segments());
+    for (Alteration each : of(state, seal)) {
+      each.objects()
+          .forEach(index -> contents.add(new Content(each.shards(), 0, 0, index, List.of())));
+    }
+    return contents;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.StoredObject;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Takes back an opaque collection's seal, whose file its engine may refuse.
+ *
+ * @param from the waiting seal that has it: itself, or the one that fills a draft with a copy of it
+ */
+public record Withdrawal(Waiting.Seal from, long number) {
+  /** Empty unless something of the seal with that number waits. */
+  public static Optional<Withdrawal> of(CollectionState state, long number) {
+    for (Waiting change : state.waiting()) {
+      if (change instanceof Waiting.Seal seal
+          && ((seal.number() == number && !seal.alterations().isEmpty())
+              || seal.segments().stream().anyMatch(it -> it.change() == number))) {
+        return Optional.of(new Withdrawal(seal, number));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** That of the seal which brought an object, if that waits. */
+  public static Optional<Withdrawal> of(CollectionState state, StoredObject object) {
+    for (Waiting change : state.waiting()) {
+      if (change instanceof Waiting.Seal seal && seal.objects().contains(object)) {
+        long number =
+            seal.segments().stream()
+                .filter(it -> it.content().objects().contains(object))
+                .mapToLong(Segment::change)
+                .findFirst()
+                .orElse(seal.number());
+        return Optional.of(new Withdrawal(seal, number));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The objects that are then never served. */
+  public List<StoredObject> objects() {
+    Set<StoredObject> kept = Set.copyOf(rest().objects());
+    return from.objects().stream().filter(it -> !kept.contains(it)).toList();
+  }
+
+  /** It stays even if it is empty, since queries wait for its number. */
+  Waiting.Seal rest() {
+    return from.with(
+        from.segments().stream().filter(it -> it.change() != number).toList(),
+        from.number() == number ? List.of() : from.alterations());
+  }
+}
