@@ -55,7 +55,19 @@ Two reads in 16 streams of 70 MB/s need 1.0 s, so the first row is near its limi
 
 The planner names the objects of changes that have waited a tick for room, in a hint that lapses unless it is repeated. An assignment was the other place for them, but every part of that is acknowledged and accounted for, and nothing depends on this. A worker could send the hint too, but does not know whether a change waits, or for how long.
 
-Fetching all of them at once would starve the loads that a version waits for, if the link is what is slow. So `PrefetchWidth` grows only while the speed of a stream holds. With `bench big opaque --scale 0.0625`, replacing 2.5 times the free memory took 1.34 times one load. At full size it took 7.6 times, which is what two loads at a time take without it. So it gained nothing there, probably because streams slowed on the shared cores, and the width fell to none for 10 s at a time. The target would need 2.5 GB/s, and that run moved 0.74 GB/s at best, so a better rule could reach about 4.5.
+Fetching all of them at once would starve the loads that a version waits for, if the link is what is slow. So `PrefetchWidth` grows only while the speed of a stream holds. At full size, replacing 2.5 times the free memory still took 7.6 times one load, which is what two loads at a time take without it.
+
+The guess was that streams slowed on shared cores. A trace of each reading, at a sixteenth of the size with streams of 1 MB/s, showed another cause. A stream's speed included its wait for the first byte, so every widening made its own dip, to between 0.3 and 0.6 for about a second. One such reading cut the width for 10 s. The runs that escaped had taken a 4 KB seal's 0.04 to 0.08 MB/s for the usual speed, and would not have noticed a full link either.
+
+Now a stream counts from its first bytes, and a reading needs 50 ms of them. The width falls only after three slow readings, and first tries again after 0.6 s. Each row is three replacements in one cluster, with one load taking 4.5 to 5.1 s, on 32 cores with a load average of 110 to 190.
+
+| | replacing, over one load |
+| --- | --- |
+| before | 2.54, 1.50, 1.33 |
+| with both changes | 1.30, 1.38, 1.38 |
+| also naming the changes that have room and wait for a lane (not kept) | 1.56, 1.57, 1.82 |
+
+The two changes were not timed apart. In the trace the first removed the dips of widening, and the second rode out the two readings that were still slow. All the downloads now share one round, and the target of 1.3 is just missed. The rest is about 0.8 s in which the changes are verified and saved, and as much again for the rounds of opening and freeing. The full size was not run again. There the target needs 2.5 GB/s, and that machine moved 0.74 GB/s at best, so expect about 4.5.
 
 A load at first stopped the download and went on from its bytes, which seemed free. But the node then read 1.37 bytes from the store for each, probably because each stopped stream left a socket's buffer unread. A load now waits for the download that is under way, and the run at full size read 1.02.
 

@@ -6,15 +6,18 @@ import java.util.OptionalDouble;
 
 /** Measures how fast one read from the store goes. That falls as more of them share a full link. */
 public final class StreamMeter {
+  /** Less reading than this may only have emptied a socket's buffer. */
+  private static final long LEAST_NANOS = 50_000_000;
+
   private long bytes;
   private long nanos;
 
   StreamMeter() {}
 
-  /** The bytes a second of the mean stream since this was last asked, if any has read anything. */
+  /** The bytes a second of the mean stream since this was last asked, if that can be told. */
   public synchronized OptionalDouble takeSpeed() {
     OptionalDouble speed =
-        nanos == 0 ? OptionalDouble.empty() : OptionalDouble.of(bytes * 1e9 / nanos);
+        nanos < LEAST_NANOS ? OptionalDouble.empty() : OptionalDouble.of(bytes * 1e9 / nanos);
     bytes = 0;
     nanos = 0;
     return speed;
@@ -25,23 +28,27 @@ public final class StreamMeter {
     nanos += moreNanos;
   }
 
-  /** The wait for a stream's first bytes counts, since they have arrived by the time it is open. */
+  /**
+   * A stream counts from its first bytes on. With the wait for those, opening more streams would
+   * itself look like filling the link.
+   */
   Source measure(Source source) {
-    return (offset, length) -> {
-      long askedAtNanos = System.nanoTime();
-      return measure(source.open(offset, length), askedAtNanos);
-    };
+    return (offset, length) -> measure(source.open(offset, length));
   }
 
-  private InputStream measure(InputStream stream, long askedAtNanos) {
+  private InputStream measure(InputStream stream) {
     return new BulkStream(stream) {
-      private long readAtNanos = askedAtNanos;
+      private boolean flowing;
+      private long readAtNanos;
 
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
         int read = source.read(buffer, offset, length);
         long nowNanos = System.nanoTime();
-        add(Math.max(0, read), nowNanos - readAtNanos);
+        if (flowing && read > 0) {
+          add(read, nowNanos - readAtNanos);
+        }
+        flowing = true;
         readAtNanos = nowNanos;
         return read;
       }

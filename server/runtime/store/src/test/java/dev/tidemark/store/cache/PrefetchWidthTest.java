@@ -45,4 +45,14 @@ class PrefetchWidthTest {
     assertThat(run(0, 0.1).getMin()).isOne();
     assertThat(run(1, 0.1).getAverage()).isLessThan(0.1);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void aDipOnAFreeLinkIsMadeUpForWithinASecond(int readings) {
+    for (int i = 0; i < 3 + readings + 5; i++, nowMs += 200) {
+      double speed = i >= 3 && i < 3 + readings ? 0.4 : 1;
+      width.review(OptionalDouble.of(speed), i == 0 ? 0 : width.get(), nowMs);
+    }
+    assertThat(width.get()).isEqualTo(PrefetchWidth.MOST);
+  }
 }
