@@ -77,6 +77,7 @@ public final class Samples implements AutoCloseable {
           List.of(),
           null,
           null,
+          null,
           valueOf(sampled.metadata()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
