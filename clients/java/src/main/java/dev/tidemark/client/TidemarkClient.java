@@ -226,8 +226,10 @@ public final class TidemarkClient implements AutoCloseable {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE, "a write takes at most " + Limits.MAX_WRITE_BYTES + " bytes");
     }
-    // A large batch takes seconds to build, and a hedge would build it twice.
-    Duration patience = Duration.ofMillis(1_000 + body.length / 1_000);
+    // A large batch takes seconds to build, and a hedge would build it twice. One of a few rows
+    // only waits for the log.
+    Duration patience =
+        Duration.ofMillis(Math.min(500 + body.length / 200, 1_000 + body.length / 1_000));
     Map<String, String> headers =
         calls.headersWith(Headers.IDEMPOTENCY_KEY, Checks.idempotencyKey(key));
     KnownCollection known = known(collection);

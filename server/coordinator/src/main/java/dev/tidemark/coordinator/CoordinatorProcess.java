@@ -259,7 +259,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   /** Whoever starts nodes only once the coordinators are ready must not wait for ever. */
   private boolean isReady() {
-    if (failed) {
+    if (failed || stopping) {
       return false;
     }
     return (log.isReady() && understudy.isPrepared())

@@ -342,7 +342,8 @@ public final class ReplicatedLog implements Closeable {
    * other's gate will ask about.
    */
   public boolean isReady() {
-    return gate.isOpen()
+    return !closed
+        && gate.isOpen()
         && !arrears.isBehind()
         && !roster.isBlank()
         && auditor.isAgreed()
