@@ -24,6 +24,10 @@ These were reasoned, and not built.
 | The connections' keep-alives as the sign of reach | They come every 2 to 3 s, and show only one direction. |
 | Nodes report a leader that they do not hear | A busy planner sounds the same, and its successor would be busier. |
 
+## What failed
+
+At first a member counted the peers that had called in the last 1.5 s. During an overloaded rolling restart, one follower counted a struggling third node and the leader did not, and it gave way. The leader's count now includes any peer that sends it anything, and is compared with the peers that a follower has heard steadily for 4.5 s.
+
 ## Figures
 
 These are single runs of 3 coordinators, 2 workers and 3 nodes at 20 writes a second, on a machine that others loaded. A *gap* is the longest time in which some collection saved nothing, and is 0.2 s at rest.

@@ -157,7 +157,11 @@ public final class CoordinatorProcess implements AutoCloseable {
                     inbox, config.planner(), new Surroundings(config.joining()), this::fail));
         understudy =
             parts.own(
-                new Understudy(replica, config.planner(), log::isReady, () -> leadingTerm() > 0));
+                new Understudy(
+                    replica,
+                    config.planner(),
+                    () -> !stopping && log.isReady() && !log.isReplaying(),
+                    () -> leadingTerm() > 0));
         metrics.watch(log, inbox, planner, replica);
         CellHeartbeat heartbeat =
             parts.own(

@@ -15,6 +15,7 @@ import dev.tidemark.local.Ports;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +47,7 @@ class CoordinatorGroupTest {
     cluster =
         Clusters.named("group-" + test.getTestMethod().orElseThrow().getName())
             .nodes(1)
+            .faultHooks(true)
             .arguments(Role.COORDINATOR, "--snapshot-every=10")
             .start();
     writer = new Writer(cluster);
@@ -88,6 +91,14 @@ class CoordinatorGroupTest {
     }
     // A second claim would stop the sweep.
     assertThat(cluster.dir().resolve("store/clusters").toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void aLeaderThatTheNodeCannotHearGivesWay() {
+    LocalProcess mute = leader();
+    mute.setFaults(new FaultPlan(Set.of("n1"), Set.of(), Map.of(), 0, "", Map.of()));
+    Eventually.holds(() -> assertThat(leader()).isNotSameAs(mute));
+    writer.writeAndFindAll();
   }
 
   private void writeAfter(String fault, Runnable inflict) {

@@ -31,13 +31,14 @@ public record Fitness(long syncMs, long waitedMs, Reach.Count reach) {
         || isFewer(reach.workers(), other.reach.workers());
   }
 
-  private static boolean isFewer(int own, int other) {
-    return own < other && (other - own) * FEWER_BY_ONE_IN >= other;
+  private static boolean isFewer(Reach.Peers own, Reach.Peers other) {
+    int lacked = other.steady() - own.reached();
+    return lacked > 0 && lacked * FEWER_BY_ONE_IN >= other.steady();
   }
 
   @Override
   public String toString() {
     return "syncs in %d ms and reaches %d nodes and %d workers"
-        .formatted(syncMs, reach.nodes(), reach.workers());
+        .formatted(syncMs, reach.nodes().reached(), reach.workers().reached());
   }
 }

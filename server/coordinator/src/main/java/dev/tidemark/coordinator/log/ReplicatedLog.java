@@ -351,6 +351,12 @@ public final class ReplicatedLog implements Closeable {
         && attendance.vouchesForAll();
   }
 
+  /** Whether it still has many entries to apply, as after a start. */
+  public boolean isReplaying() {
+    return division.getRaftLog().getNextIndex() - machine.appliedIndex()
+        > EntryStream.MAX_ENTRIES_OUT;
+  }
+
   /** What is wrong with this member's disk or history, in words for an operator. */
   public Optional<String> warning() {
     return auditor.dispute().or(this::whyBehind).or(watcher::warning);

@@ -124,8 +124,16 @@ class GivingWayTest {
   }
 
   @Test
+  void aNodeThatOnlyAFollowerHearsNowAndThenChangesNothing() {
+    var fitful = new Reach.Count(new Reach.Peers(3, 2), new Reach.Peers(1, 1));
+    assertThat(
+            new Fitness(1, 0, Reach.Count.steady(2, 1)).reachesFewerThan(new Fitness(1, 0, fitful)))
+        .isFalse();
+  }
+
+  @Test
   void aPlannedStopPassesOverASickFollower() {
-    var all = new Reach.Count(9, 2);
+    var all = Reach.Count.steady(9, 2);
     assertThat(
             GivingWay.fittest(
                 Map.of(
@@ -154,7 +162,8 @@ class GivingWayTest {
             Condition now = condition.apply(nowMs);
             long waited = waitedMs.merge(id, writing ? roundMs : 0, Long::sum);
             said.put(
-                id, new Fitness(now.syncMs(), waited, new Reach.Count(now.nodes(), now.workers())));
+                id,
+                new Fitness(now.syncMs(), waited, Reach.Count.steady(now.nodes(), now.workers())));
           });
       String led = leader;
       accounts.forEach(

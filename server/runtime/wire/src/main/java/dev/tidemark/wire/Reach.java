@@ -1,7 +1,6 @@
 package dev.tidemark.wire;
 
 import dev.tidemark.core.protocol.Timing;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 public final class Reach {
   private static final Method<Ping, Boolean> PING = Method.of(37, Ping.class, Boolean.class);
   private static final long PERIOD_MS = 500;
+  private static final long STEADY_MS = 3 * Timing.SILENCE_MS;
 
   /** What a caller is. */
   public enum Kind {
@@ -22,14 +22,31 @@ public final class Reach {
     WORKER
   }
 
-  /** How many a coordinator reaches. */
-  public record Count(int nodes, int workers) {
-    public static final Count NONE = new Count(0, 0);
+  /** How many nodes and workers a coordinator reaches. */
+  public record Count(Peers nodes, Peers workers) {
+    public static final Count NONE = steady(0, 0);
+
+    public static Count steady(int nodes, int workers) {
+      return new Count(new Peers(nodes, nodes), new Peers(workers, workers));
+    }
   }
+
+  /**
+   * How many of one kind it reaches. An overloaded node is heard now by one coordinator and now by
+   * another, which says nothing of their links.
+   *
+   * @param steady those of them whose calls have also come without a gap for some seconds
+   */
+  public record Peers(int reached, int steady) {}
 
   record Ping(Kind kind, boolean hearsYou) {}
 
-  private record Contact(Kind kind, long atMs) {}
+  /** A run of calls without a gap. */
+  private record Contact(Kind kind, Connection connection, long firstMs, long lastMs) {
+    boolean goesOnAt(long nowMs) {
+      return nowMs - lastMs < Timing.SILENCE_MS;
+    }
+  }
 
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
 
@@ -49,19 +66,38 @@ public final class Reach {
     return handlers.serve(
         PING,
         (from, ping) -> {
-          if (ping.hearsYou()) {
-            contacts.put(from.peer(), new Contact(ping.kind(), nowMs()));
-          }
+          heard(from, ping);
           return CompletableFuture.completedFuture(true);
         });
   }
 
+  private void heard(Connection from, Ping ping) {
+    long nowMs = nowMs();
+    Contact last = contacts.get(from.peer());
+    long firstMs = last != null && last.goesOnAt(nowMs) ? last.firstMs() : nowMs;
+    if (ping.hearsYou()) {
+      contacts.put(from.peer(), new Contact(ping.kind(), from, firstMs, nowMs));
+    } else {
+      contacts.remove(from.peer());
+    }
+  }
+
+  /**
+   * Any byte shows that a peer is there, since its calls may wait behind a busy leader's others.
+   */
   public Count count() {
-    long oldestMs = nowMs() - Timing.SILENCE_MS;
-    contacts.values().removeIf(contact -> contact.atMs() < oldestMs);
-    List<Kind> kinds = contacts.values().stream().map(Contact::kind).toList();
-    return new Count(
-        Collections.frequency(kinds, Kind.NODE), Collections.frequency(kinds, Kind.WORKER));
+    contacts.values().removeIf(contact -> contact.connection().silentMs() >= Timing.SILENCE_MS);
+    return new Count(count(Kind.NODE), count(Kind.WORKER));
+  }
+
+  private Peers count(Kind kind) {
+    long nowMs = nowMs();
+    List<Contact> all = contacts.values().stream().filter(each -> each.kind() == kind).toList();
+    long steady =
+        all.stream()
+            .filter(each -> each.goesOnAt(nowMs) && each.lastMs() - each.firstMs() >= STEADY_MS)
+            .count();
+    return new Peers(all.size(), (int) steady);
   }
 
   private static long nowMs() {
