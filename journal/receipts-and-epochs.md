@@ -1,4 +1,4 @@
-> Partly overtaken by [One token on every changing call](write-tokens.md) and [The store's requests](one-hedger-and-the-scrub.md): the stamp, and what another cluster's claim stops.
+> Partly overtaken by [One token on every changing call](write-tokens.md) and [The store's requests](one-hedger-and-the-scrub.md): the stamp, and what another cluster's claim stops. [Receipts at the full rate](receipts-at-the-full-rate.md) has how they are held now.
 
 # Upload epochs carry both the sweep and idempotency
 

@@ -5,7 +5,9 @@ import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.ReceiptBucket;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.StagedReceipts;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
@@ -23,15 +25,19 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /**
  * The leader's end of {@link RemoteCatalog}. A catalog travels in parts, by way of the disk, so
  * neither a frame's size nor the heap bounds it.
  */
 final class BackupService {
+  private static final int BUCKETS_PER_ENTRY = 32;
+
   private final Inbox inbox;
   private final CatalogReplica replica;
   private final Function<byte[], CompletableFuture<Boolean>> log;
@@ -112,7 +118,8 @@ final class BackupService {
     return replica.image();
   }
 
-  private void restore(RemoteCatalog.Import request) {
+  /** One at a time, or each would displace what the other has staged. */
+  private synchronized void restore(RemoteCatalog.Import request) {
     CatalogImage live = confirmedImage();
     // A repeat is known by its backup. Another's restore may have come first.
     if (!Objects.requireNonNull(request.backup().provenance().restoredFrom())
@@ -134,10 +141,22 @@ final class BackupService {
                 CellDirectory.namesOf(restored),
                 request.source().assumeStopped()));
       }
-      var entry = new LogEntry.Restored(request.backup(), base);
-      if (!log.apply(Format.encodeSharing(entry)).exceptionally(_ -> false).join()) {
-        throw new TidemarkException(ErrorCode.UNAVAILABLE, "the restore may not have committed");
-      }
+      commit(request.backup(), base);
+    }
+  }
+
+  private void commit(CatalogImage backup, long base) {
+    long attempt = ThreadLocalRandom.current().nextLong();
+    List<ReceiptBucket.Image> buckets = backup.receipts().table();
+    buckets.stream()
+        .gather(Gatherers.windowFixed(BUCKETS_PER_ENTRY))
+        .forEach(some -> commit(new LogEntry.ReceiptsStaged(new StagedReceipts(attempt, some))));
+    commit(new LogEntry.Restored(StagedReceipts.restOf(backup), base, attempt, buckets.size()));
+  }
+
+  private void commit(LogEntry entry) {
+    if (!log.apply(Format.encodeSharing(entry)).exceptionally(_ -> false).join()) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the restore may not have committed");
     }
   }
 

@@ -81,14 +81,24 @@ final class CatalogReplica implements Replica {
   private boolean apply(LogEntry entry, int format) {
     return switch (entry) {
       case LogEntry.Planned(Batch batch) -> catalog.apply(batch, format);
-      case LogEntry.Restored(CatalogImage backup, long base) -> {
+      case LogEntry.ReceiptsStaged staged -> {
+        if (!catalog.hasHadCollections()) {
+          catalog.receipts().stage(staged.receipts());
+        }
+        yield !catalog.hasHadCollections();
+      }
+      case LogEntry.Restored(CatalogImage rest, long base, long attempt, int stagedBuckets) -> {
         CatalogImage live = catalog.image();
-        boolean possible = Restore.obstacle(live, backup, base).isEmpty();
-        if (possible) {
-          catalog = new Catalog(Restore.into(live, backup, base));
+        Optional<CatalogImage> backup =
+            live.receipts()
+                .staged()
+                .complete(rest, attempt, stagedBuckets)
+                .filter(whole -> Restore.obstacle(live, whole, base).isEmpty());
+        if (backup.isPresent()) {
+          catalog = new Catalog(Restore.into(live, backup.get(), base));
           restores.incrementAndGet();
         }
-        yield possible;
+        yield backup.isPresent();
       }
       case LogEntry.Forced(long base) -> {
         if (format < 4 ? catalog.term() < base : !hasForked(base)) {

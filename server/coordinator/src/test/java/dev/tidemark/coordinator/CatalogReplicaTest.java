@@ -4,18 +4,58 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.ReceiptBucket;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.StagedReceipts;
 import dev.tidemark.store.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CatalogReplicaTest {
+  @Test
+  void stagedReceiptsCountOnlyOnceTheirOwnRestoreHasAllOfThem() throws IOException {
+    var old = new Catalog();
+    old.replay(new CatalogRecord.Called(1, List.of(), 7, 0));
+    old.replay(new CatalogRecord.Called(2, List.of(), 8, 0));
+    List<ReceiptBucket.Image> buckets = old.image().receipts().table();
+    var member = new CatalogReplica(_ -> {});
+    BiPredicate<Long, Integer> stage =
+        (attempt, bucket) ->
+            member.apply(
+                Format.encode(
+                    new LogEntry.ReceiptsStaged(
+                        new StagedReceipts(attempt, List.of(buckets.get(bucket))))));
+    LongPredicate restore =
+        attempt ->
+            member.apply(
+                Format.encodeSharing(
+                    new LogEntry.Restored(StagedReceipts.restOf(old.image()), 1_000, attempt, 2)));
+
+    assertThat(stage.test(5L, 1) && stage.test(6L, 0)).isTrue();
+    assertThat(restore.test(6)).isFalse();
+    var snapshot = new ByteArrayOutputStream();
+    member.capture().writeTo(snapshot);
+    member.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+    assertThat(stage.test(6L, 1)).isTrue();
+    assertThat(restore.test(5)).isFalse();
+    assertThat(member.receipts()).isZero();
+
+    assertThat(restore.test(6)).isTrue();
+    assertThat(stage.test(5L, 0)).isFalse();
+    assertThat(member.image().receipts()).isEqualTo(old.image().receipts());
+  }
+
   @Test
   void theSummaryChangesWithEachBatchAndSurvivesASnapshot(@TempDir Path dir) throws IOException {
     var shop = new Shop(ObjectStore.open(dir.toString()));
@@ -44,7 +84,7 @@ class CatalogReplicaTest {
     long restored = Restore.base(1_800_000_000_000L);
     long behind = restored - Restore.base(600_000);
     var replica = new CatalogReplica(_ -> {});
-    replica.apply(Format.encodeSharing(new LogEntry.Restored(CatalogImage.EMPTY, restored)));
+    replica.apply(Format.encodeSharing(new LogEntry.Restored(CatalogImage.EMPTY, restored, 0, 0)));
 
     replica.apply(Format.encode(new LogEntry.Forced(behind)));
     long resumed = replica.term();

@@ -282,6 +282,7 @@ public final class Catalog {
     Version first = Version.empty(floor + 1, spec.shards());
     var counters = new Counters(first.number(), lastChange, 0, 0, 0, 0);
     lastCollectionId = Math.max(lastCollectionId + 1, spec.id());
+    receipts.discardStaged(); // No restore can take effect now.
     add(
         new CollectionState(
             spec.withId(lastCollectionId),

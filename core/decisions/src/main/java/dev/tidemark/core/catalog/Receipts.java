@@ -31,8 +31,9 @@ public final class Receipts {
   static final int CROWDED_EPOCHS_SHARE = 3 * (KEPT_EPOCHS + 1);
 
   /** All receipts as an immutable value. */
-  public record Image(List<ReceiptBucket.Image> table, List<WriterWindows.Image> windows) {
-    public static final Image EMPTY = new Image(List.of(), List.of());
+  public record Image(
+      List<ReceiptBucket.Image> table, List<WriterWindows.Image> windows, StagedReceipts staged) {
+    public static final Image EMPTY = new Image(List.of(), List.of(), StagedReceipts.NONE);
 
     /** Formats 1 to 4 have each epoch's receipts as (key, digest, change), oldest epoch first. */
     @SuppressWarnings("ArrayRecordComponent") // It is only read.
@@ -60,12 +61,14 @@ public final class Receipts {
     public Image without(Predicate<Receipt> unwanted) {
       return new Image(
           table.stream().map(it -> new ReceiptBucket(it).without(unwanted).image()).toList(),
-          windows);
+          windows,
+          staged);
     }
   }
 
   private final ReceiptTable table;
   private final WriterWindows windows;
+  private StagedReceipts staged;
 
   // Only a planner sets a limit and refuses calls. No image has these three.
   private long limit = Long.MAX_VALUE;
@@ -78,10 +81,19 @@ public final class Receipts {
   Receipts(Image image) {
     table = new ReceiptTable(image.table());
     windows = new WriterWindows(table, image.windows());
+    staged = image.staged();
   }
 
   Image image() {
-    return new Image(table.image(), windows.image());
+    return new Image(table.image(), windows.image(), staged);
+  }
+
+  public void stage(StagedReceipts more) {
+    staged = staged.plus(more);
+  }
+
+  void discardStaged() {
+    staged = StagedReceipts.NONE;
   }
 
   /**
