@@ -256,6 +256,13 @@
         <excludedGroups/>
       </properties>
     </profile>
+    <!-- Apart, so that no other build downloads Kafka. -->
+    <profile>
+      <id>kafka</id>
+      <modules>
+        <module>examples/kafka-feeder</module>
+      </modules>
+    </profile>
     <!-- Spotless and Error Prone on all code, and NullAway on the source alone. -->
     <profile>
       <id>lint</id>

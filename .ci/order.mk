@@ -20,7 +20,8 @@ slow-modules: modules
 typescript: $(BUSY)
 python: typescript
 engines: python
-release: engines
+kafka: engines
+release: kafka
 endif
 
 %::

@@ -71,6 +71,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [One token on every changing call](write-tokens.md) †: no late call undoes a later one. See [A reply is final, and a name says which one it means](final-replies.md).
 - [A reply is final, and a name says which one it means](final-replies.md): fences, keys and breaks in history.
 - [Upload epochs carry both the sweep and idempotency](receipts-and-epochs.md) †: how long keys and uploads count.
+- [Receipts at the full rate](receipts-at-the-full-rate.md): numbered writes, and users' keys in 18 bytes.
+- [Where a Kafka feeder resumes](kafka-feeder.md): positions in the collections, and a bookmark that may be lost.
 - [Small seals in the log](small-seals-in-the-log.md) †: taking the store off a small write's path. See [A small write is an entry in a tail](the-tail.md).
 - [Tails beside drafts](tails-beside-drafts.md): a trail that lags, a draft's writes as lines, and the end of shared seals.
 - [The path of a small seal, hop by hop](the-path-of-a-small-seal.md) †: where its time and CPU go, and what each step gained. See [The hops of a small seal](the-hops-of-a-small-seal.md).

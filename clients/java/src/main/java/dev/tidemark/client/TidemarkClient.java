@@ -171,7 +171,11 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Saves a batch with its position in a stream, unless the collection is at or past that. */
   public WriteResponse write(String collection, Batch batch, SourcePosition position) {
-    return saveNumbered(collection, "/rows", batch.toJsonLines(), position);
+    return write(collection, batch.toJsonLines(), position);
+  }
+
+  public WriteResponse write(String collection, byte[] jsonLines, SourcePosition position) {
+    return saveNumbered(collection, "/rows", jsonLines, position);
   }
 
   public CompletableFuture<Long> writeAsync(String collection, Batch batch) {

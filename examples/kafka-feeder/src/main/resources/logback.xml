@@ -1,0 +1,12 @@
+<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder>
+      <pattern>%d{HH:mm:ss} %-5level %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="dev.tidemark.feeder" level="INFO"/>
+  <logger name="org.apache.kafka.clients" level="WARN"/>
+  <root level="ERROR">
+    <appender-ref ref="console"/>
+  </root>
+</configuration>
