@@ -56,14 +56,15 @@ final class DerivedRow implements RowFields {
     return !(values[index] instanceof Unchanged);
   }
 
-  /** The places that a patch has set or removed. */
+  /** The places whose values differ from the source. A feed often repeats what a row has. */
   BitSet changedPlaces() {
     var changed = new BitSet();
     for (byte field : source == null ? shape : source.shape()) {
       changed.set(RowFields.placeOf(field));
     }
     for (int at = 0; at < shape.length; at++) {
-      changed.set(RowFields.placeOf(shape[at]), holds(at));
+      int place = RowFields.placeOf(shape[at]);
+      changed.set(place, holds(at) && (source == null || !values[at].equals(source.at(place))));
     }
     return changed;
   }

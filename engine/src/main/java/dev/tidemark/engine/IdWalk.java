@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,12 @@ final class IdWalk {
 
   /** A filter is asked about this many ids at once, so that it is read from memory only once. */
   private static final int BATCH = 1_024;
+
+  /**
+   * Ids that lie further apart in a piece are each searched for afresh, since the first steps of
+   * that search stay in the cache.
+   */
+  private static final int CLOSE_ROWS = 256;
 
   /**
    * One row of the present id.
@@ -70,6 +77,8 @@ final class IdWalk {
   private final PriorityQueue<Run> runs;
   private final PieceRows[] asked;
   private int leadingRuns;
+  private long leadingRows;
+  private Predicate<Entry> needsNoVisit = _ -> false;
 
   /** The present batch: its ids, the rows of each, and which is being visited. */
   private final List<byte[]> ids = new ArrayList<>();
@@ -87,7 +96,6 @@ final class IdWalk {
             return Arrays.compareUnsigned(a.id, b.id) < 0;
           }
         };
-    long leadingRows = 0;
     for (PieceRows rows : leading) {
       leadingRows += rows.rowsIn(shard);
       merge(rows, true);
@@ -114,6 +122,11 @@ final class IdWalk {
     }
     found.sort(Entry.ORDER);
     return found;
+  }
+
+  /** Has it visit no id for the sake of a leading row that passes a test. Each is tested once. */
+  void passOver(Predicate<Entry> test) {
+    needsNoVisit = test;
   }
 
   /** Moves to the next id, if there is one. */
@@ -158,8 +171,8 @@ final class IdWalk {
       var found = new ArrayList<Entry>(1);
       boolean leads = false;
       do {
-        leads |= runs.top().leads;
         found.add(takeTop());
+        leads |= found.getLast().leads && !needsNoVisit.test(found.getLast());
       } while (runs.size() > 0 && Arrays.equals(runs.top().id, id));
       if (leads) {
         ids.add(id);
@@ -199,9 +212,10 @@ final class IdWalk {
 
   private void find(PieceRows rows, int[] maybe, int count) {
     RowTable table = rows.table();
+    boolean close = leadingRows * CLOSE_ROWS >= rows.rowsIn(shard);
     for (int i = 0, last = -1; i < count; i++) {
       byte[] id = ids.get(maybe[i]);
-      int row = last < 0 ? table.find(shard, id) : table.findAfter(shard, id, last);
+      int row = last < 0 || !close ? table.find(shard, id) : table.findAfter(shard, id, last);
       if (row >= 0) {
         entries.get(maybe[i]).add(entry(rows, row, false));
         last = row;

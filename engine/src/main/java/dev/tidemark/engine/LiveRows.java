@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,9 @@ public final class LiveRows {
       List<PieceRows> leads = PieceRows.having(shard, leading);
       List<PieceRows> rest = PieceRows.having(shard, others);
       (adrift.contains(shard) ? leads : rest).addAll(PieceRows.having(shard, own));
-      for (IdWalk walk = walk(shard, leads, rest); walk.next(); ) {
+      IdWalk walk = walk(shard, leads, rest);
+      walk.passOver(hidingStepsThrough(known.carriedOutThrough(shard, drafts), shard, drafts));
+      while (walk.next()) {
         hideAllButOutcome(walk, drafts, patches);
       }
     }
@@ -169,6 +172,40 @@ public final class LiveRows {
     var built = new ArrayList<Piece>(layers == null ? List.of() : layers.pieces());
     patched.forEach(segment -> built.add(segment.piece()));
     return built;
+  }
+
+  /**
+   * The seal through which the steps in a shard's new tail parts only repeat those of parts that
+   * have gone. It is 0 if a live row has gone too, since that may now be among the steps.
+   */
+  private long carriedOutThrough(int shard, Map<Long, Draft> now) {
+    long through = 0;
+    for (Marks old : marks.values()) {
+      Piece piece = old.piece();
+      if (piece.shards().contains(shard)
+          && !(now.get(piece.id()) instanceof Draft it
+              && it.rows.piece().shards().contains(shard))) {
+        if (old.liveIn(shard) > 0 || !TailParts.is(piece)) {
+          return 0;
+        }
+        through = Math.max(through, piece.segment().change());
+      }
+    }
+    return through;
+  }
+
+  /** Hides such steps without a look at their ids' other rows, and says which they are. */
+  private static Predicate<Entry> hidingStepsThrough(
+      long seal, int shard, Map<Long, Draft> drafts) {
+    return entry -> {
+      Piece piece = entry.rows().piece();
+      boolean known =
+          entry.seal() <= seal && entry.mark().kind() == RowMark.Kind.STEPS && TailParts.is(piece);
+      if (known) {
+        Objects.requireNonNull(drafts.get(piece.id())).setHidden(shard, entry.row(), true);
+      }
+      return known;
+    };
   }
 
   private static IdWalk walk(int shard, List<PieceRows> leading, List<PieceRows> others) {

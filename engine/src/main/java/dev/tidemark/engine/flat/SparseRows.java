@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -141,17 +142,34 @@ final class SparseRows {
       }
       return found;
     }
-    int likely = 0;
-    for (int i = 0; i < block.size; i++) {
-      // Whether a row is a member is hard to predict, so nothing branches on it.
-      int bit = block.rows[i] >>> shift;
-      found.positions[likely] = i;
-      likely += (int) (word(bit >>> 6) >>> bit) & 1;
-    }
+    int likely = likelyAmong(block, found.positions);
     for (int i = 0; i < likely; i++) {
       found.addIfBoth(found.positions[i], indexOf(block.rows[found.positions[i]]));
     }
     return found;
+  }
+
+  /**
+   * Lists the positions of the rows whose bits are set. That is hard to predict, so nothing
+   * branches on it. See {@link Numbers#gather} for the two loops.
+   */
+  private int likelyAmong(Block block, int[] positions) {
+    int[] rows = block.rows;
+    int count = 0;
+    if (bytes instanceof MappedByteBuffer mapped) {
+      for (int i = 0, end = block.size; i < end; i++) {
+        int bit = rows[i] >>> shift;
+        positions[count] = i;
+        count += mapped.get(wordsAt + (bit >>> 3)) >> (bit & 7) & 1;
+      }
+    } else {
+      for (int i = 0, end = block.size; i < end; i++) {
+        int bit = rows[i] >>> shift;
+        positions[count] = i;
+        count += bytes.get(wordsAt + (bit >>> 3)) >> (bit & 7) & 1;
+      }
+    }
+    return count;
   }
 
   /** Sets each member's bit in {@code byRow} to what its index has in {@code byIndex}. */
