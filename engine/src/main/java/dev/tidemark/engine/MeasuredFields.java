@@ -6,4 +6,9 @@ import dev.tidemark.api.RowFields;
 public interface MeasuredFields extends RowFields {
   /** About the bytes of its values. */
   long rawBytes();
+
+  /** At least {@link #rawBytes}. It may be far more, if that is quicker to say. */
+  default long mostRawBytes() {
+    return rawBytes();
+  }
 }

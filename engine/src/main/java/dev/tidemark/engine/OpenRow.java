@@ -74,7 +74,9 @@ final class OpenRow {
   private final @Nullable RowFields stored;
   private final Map<String, Cell> cells;
   private List<Field> fields;
-  private long storedBytes = -1;
+
+  /** At least the raw bytes of all values that it has had, once it has been patched. */
+  private long mostBytes = -1;
 
   private OpenRow(RowFields row, @Nullable RowFields stored) {
     this.stored = stored;
@@ -99,7 +101,7 @@ final class OpenRow {
   /** Returns false, and changes nothing, if the row would be too long. */
   boolean patch(Row line, Bound bound) {
     Map<String, Cell> given = cellsOf(line.values());
-    if (bound != Bound.NONE && growsPastLimit(line, given, bound)) {
+    if (mayPassLimit(given) && bound != Bound.NONE && growsPastLimit(line, given, bound)) {
       return false;
     }
     fields = line.values().fields();
@@ -128,23 +130,20 @@ final class OpenRow {
       growth += cell.length(bound) - lengthOf(cell.name(), bound);
     }
     growth -= line.edit().removed().stream().mapToLong(field -> lengthOf(field, bound)).sum();
-    return growth > 0
-        && mostLength(bound) + growth > Limits.MAX_ROW_BYTES
-        && length(line.id(), bound) + growth > Limits.MAX_ROW_BYTES;
+    return growth > 0 && length(line.id(), bound) + growth > Limits.MAX_ROW_BYTES;
   }
 
-  /** At least its length. It reads no stored value, since one vector costs a hundred patches. */
-  @SuppressWarnings("ReferenceEquality") // A cell names the row that it came with.
-  private long mostLength(Bound bound) {
+  /** It reads no stored value, since to measure one vector costs a hundred patches. */
+  private boolean mayPassLimit(Map<String, Cell> given) {
     if (!(stored instanceof MeasuredFields measured)) {
-      return Limits.MAX_ROW_BYTES;
+      return true;
     }
-    storedBytes = storedBytes < 0 ? measured.rawBytes() : storedBytes;
-    long length = MOST_JSON_PER_BYTE * (Limits.MAX_ID_BYTES + storedBytes);
-    for (Cell cell : cells.values()) {
-      length += cell.row == stored ? 2 * Limits.MAX_NAME_CHARS : cell.length(bound);
+    mostBytes = mostBytes < 0 ? measured.mostRawBytes() : mostBytes;
+    for (Cell cell : given.values()) {
+      mostBytes += SegmentBuilder.rawBytes(cell.value());
     }
-    return length;
+    long names = 2L * Limits.MAX_NAME_CHARS * Limits.MAX_FIELDS;
+    return names + MOST_JSON_PER_BYTE * (Limits.MAX_ID_BYTES + mostBytes) > Limits.MAX_ROW_BYTES;
   }
 
   private long length(String id, Bound bound) {

@@ -161,7 +161,17 @@ final class LayeredRow implements MeasuredFields {
   /** It also counts the stored values that cells have replaced. */
   @Override
   public long rawBytes() {
-    long bytes = stored() instanceof MeasuredFields it ? it.rawBytes() : stored().json().length;
+    return cellBytes()
+        + (stored() instanceof MeasuredFields it ? it.rawBytes() : stored().json().length);
+  }
+
+  @Override
+  public long mostRawBytes() {
+    return stored() instanceof MeasuredFields it ? cellBytes() + it.mostRawBytes() : rawBytes();
+  }
+
+  private long cellBytes() {
+    long bytes = 0;
     BitSet places = patchedPlaces();
     for (int place = places.nextSetBit(0); place >= 0; place = places.nextSetBit(place + 1)) {
       ColumnPart part = rows.reader(place).partOfRow(row);

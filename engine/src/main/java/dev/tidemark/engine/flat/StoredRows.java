@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * row's {@link RowFields#shape shape} says which it has, in what order, and which were arrays.
  */
 final class StoredRows {
+  /** A bound on all rows that is above this says too little about any one. */
+  private static final int USEFUL_BOUND_BYTES = 32 << 10;
+
   private final RowsObject rows;
   private final List<Field> fields;
   private final ByteBuffer shapeBytes;
@@ -25,6 +29,9 @@ final class StoredRows {
   private final Strings shapes;
   private final Numbers shapeOfRow;
   private final @Nullable Texts[] texts;
+
+  /** No row has more raw bytes. It is 0 until it is first needed. */
+  private volatile long mostRawBytes;
 
   StoredRows(RowsObject rows, List<Field> fields, ByteBuffer bytes, RowsHeader header) {
     this.rows = rows;
@@ -74,6 +81,30 @@ final class StoredRows {
   Vectors vectors(int place) {
     RowsObject.Part part = rows.partAt(header.storedAt(place));
     return new Vectors(part.bytes(), part.at(), rows.size(), fields.get(place));
+  }
+
+  private long boundOfAllRows() {
+    long most = mostRawBytes;
+    if (most == 0) {
+      most = 1 + IntStream.range(0, header.fields()).mapToLong(this::boundOfField).sum();
+      mostRawBytes = most;
+    }
+    return most;
+  }
+
+  private long boundOfField(int place) {
+    Field field = fields.get(place);
+    if (field.type() == FieldType.VECTOR) {
+      return field.vectorBytes();
+    }
+    if (field.type() == FieldType.TEXT) {
+      Strings words = texts(place).words();
+      return texts(place).rows().longest() * (words == null ? 1 : words.longest() + 1L);
+    }
+    Column column = rows.column(place);
+    int values =
+        column.isMulti() ? IntStream.range(0, rows.size()).map(column::count).max().orElse(0) : 1;
+    return values * (column.values().longest() + 1L);
   }
 
   /** One row that is not a delete. */
@@ -136,6 +167,11 @@ final class StoredRows {
             };
       }
       return length;
+    }
+
+    @Override
+    public long mostRawBytes() {
+      return boundOfAllRows() <= USEFUL_BOUND_BYTES ? boundOfAllRows() : rawBytes();
     }
 
     private Object value(int place, boolean array) {

@@ -136,6 +136,14 @@ final class Strings {
     return offset(index + 1) - offset(index);
   }
 
+  int longest() {
+    int longest = length;
+    for (int index = 0; offsets != null && index < count; index++) {
+      longest = Math.max(longest, length(index));
+    }
+    return longest;
+  }
+
   int byteAt(int index, int offset) {
     return Byte.toUnsignedInt(bytes.get(offset(index) + offset));
   }
