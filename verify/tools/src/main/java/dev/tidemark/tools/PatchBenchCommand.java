@@ -27,6 +27,9 @@ final class PatchBenchCommand implements Callable<Integer> {
   /** Each of three nodes gets about three times what a copy takes. */
   private static final long BUDGET_PER_ROW = 800;
 
+  /** A later step needs only this long to leave the last one behind. */
+  private static final int SETTLING_SECONDS = 3;
+
   @Option(names = "--rows", description = "Default: 5000000.")
   int rows = 5_000_000;
 
@@ -43,8 +46,10 @@ final class PatchBenchCommand implements Callable<Integer> {
       description = "Searches a second, before any patch and beside the last rate. Default: 600.")
   int searches = 600;
 
-  @Option(names = "--warmup", description = "Untimed seconds of each step. Default: 30.")
-  int warmup = 30;
+  @Option(
+      names = "--warmup",
+      description = "Untimed seconds before the first searches and the first patches. Default: 60.")
+  int warmup = 60;
 
   @Option(names = "--seconds", description = "Timed seconds of each step. Default: 60.")
   int seconds = 60;
@@ -82,8 +87,9 @@ final class PatchBenchCommand implements Callable<Integer> {
   }
 
   private Result step(PatchFeed feed, int patches, int searchRate) {
-    Result result =
-        feed.run(patches, searchRate, Duration.ofSeconds(warmup), Duration.ofSeconds(seconds));
+    boolean warm = results.stream().anyMatch(earlier -> earlier.patchesPerSecond() > 0);
+    Duration untimed = Duration.ofSeconds(warm ? Math.min(warmup, SETTLING_SECONDS) : warmup);
+    Result result = feed.run(patches, searchRate, untimed, Duration.ofSeconds(seconds));
     results.add(result);
     output.result(result, () -> line(result));
     return result;
