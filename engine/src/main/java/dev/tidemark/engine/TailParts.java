@@ -60,8 +60,10 @@ public final class TailParts {
       boolean edits,
       CollectionSpec spec,
       @Nullable Piece piece) {
+    /** The later one may name a field that was added since this one was built. */
     Part with(Part later) {
-      return new Part(first, later.last, bytes + later.bytes, edits || later.edits, spec, null);
+      return new Part(
+          first, later.last, bytes + later.bytes, edits || later.edits, later.spec, null);
     }
 
     int tier() {

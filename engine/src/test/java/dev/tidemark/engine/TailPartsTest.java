@@ -2,6 +2,9 @@ package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.TailEntry;
 import java.io.IOException;
@@ -84,6 +87,27 @@ class TailPartsTest extends EditingTest {
             TailParts.plan(shelf.spec(), ALL, tail, List.of(parts), 8 << 10, TailParts.Joins.ALL)
                 .unbuiltBytes())
         .isBetween(1L, 8L << 10);
+  }
+
+  @Test
+  void partsFromBeforeAndAfterAFieldWasAddedAreJoined() throws IOException {
+    CollectionSpec wider = shelf.spec().withField(Field.of("later", FieldType.LONG), null);
+    TailParts parts = TailParts.NONE;
+    for (int row = 1; row <= 4; row++) {
+      CollectionSpec spec = row < 3 ? shelf.spec() : wider;
+      String line = (row < 3 ? "{\"id\":\"%d\"}" : "{\"id\":\"%d\",\"later\":1}").formatted(row);
+      tail.add(
+          new TailEntry(
+              row,
+              0,
+              0,
+              0,
+              TailRows.check(shelf.engine, spec, line.getBytes(StandardCharsets.UTF_8))));
+      parts =
+          TailParts.plan(spec, ALL, tail, List.of(parts), 8 << 10, TailParts.Joins.ALL)
+              .build(shelf.engine, ALL, tail, shelf::keep);
+    }
+    assertThat(parts.pieces()).hasSize(1);
   }
 
   private void flush(int count) {
