@@ -17,6 +17,6 @@ A bookmark says that a collection which has reached its listed position needs no
 
 ## The test
 
-Prices that are replayed in order end as they should, so a check of prices alone would pass a feeder that saves records twice. Three records in ten therefore toggle a field with conditions, which shows both a repeat and a loss.
+Prices that are replayed in order end as they should, so a check of prices alone would pass a feeder that saves records twice. Three records in ten therefore toggle a field with conditions, which shows both a repeat and a loss. With `after` taken out of the feeder, the test failed on that field.
 
-The test took 41 s on an overloaded machine, with Kafka's server inside the test's JVM.
+The test took 41 and 81 s on an overloaded machine, with Kafka's server inside the test's JVM.
