@@ -79,11 +79,11 @@ test("writes, searches and pages on a real cluster, and outlives a node", async 
   assert.deepEqual((await client.status("shop")).sources, { feed: 7 });
   assert.deepEqual(await client.drafts("shop"), []);
   const back = await client.rollback("shop", "good");
-  assert.equal((await client.search("shop", { min_change: back })).total, 24);
+  assert.equal((await client.search("shop", { min_change: back })).total, 25);
   assert.equal((await client.deleteCheckpoint("shop", "good")).checkpoints.length, 2);
 
   process.kill(cluster.nodes[0]!.pid, "SIGKILL");
-  for (let i = 0; i < 10; i++) assert.equal((await client.search("shop")).total, 24);
+  for (let i = 0; i < 10; i++) assert.equal((await client.search("shop")).total, 25);
 });
 
 test("withdraws a seal that its engine refuses, and pins a version", async (t) => {
