@@ -23,6 +23,21 @@ A paused leader, or a machine that loses power, closes nothing and still costs t
 
 The first version timed out in one stop of four on real processes, and writes then waited for 2.4 s. `Appender` does not tell Ratis of a follower's confirmation if the entry is committed already, and Ratis waits for just that to tell the heir to stand. `HandOverTest` now stages it. A leader that had handed over also logged an error for each of its successor's requests while it closed, and now refuses them.
 
+## Where the time goes
+
+We traced one stop of 0.35 s in a new cluster, on a machine with a load average of 60 on 32 cores.
+
+| after | |
+| --- | --- |
+| 45 ms | The heir has its votes. |
+| 77 ms | Ratis has built its leader's state. |
+| 130 ms | Two members have each begun a new file of the log, the term's first entry is committed, and the planner starts. |
+| 353 ms | The planner has announced itself, and the waiting write is saved. |
+
+Most of that is code that the heir has never run. It rehearsed a take-over only after 2,000 batches: in one run, a stop before that cost 0.63 s, and two after it 0.32 and 0.22 s. In a rolling restart the heir has always just started, so a follower now rehearses before it is ready, with the codecs of calls and reports too.
+
+A rehearsed heir still loads 580 classes as it takes over, most of them lambdas of Ratis, the advisers and the planner's shell. With 400 collections, a profile of its first two seconds has no one large part. A cache of classes from a training run is the next thing to try.
+
 ## Figures
 
-**The target, 0.5 s for a stop, is not shown to be met.** No run had a quiet machine. With a load average above 60 on 32 cores, four new clusters of one node each saved nothing for 0.42, 0.43, 0.53 and 0.61 s at their leader's stop. The heir led after 0.12 to 0.19 s, and its planner started after 0.17 to 0.28 s. We did not trace the rest. Four kills cost 0.40 to 0.75 s.
+With a load average of 100 to 230, stops cost 0.32 to 1.08 s, kills 0.42 to 0.71 s, and pauses 1.3 to 1.9 s.

@@ -12,6 +12,8 @@ It serves until no request has come for a second. A fixed pause would be too lon
 
 A worker hands its jobs back by closing its connection, as before. It no longer reports the interrupted ones as failures first, which counted against them.
 
+The Java client sent a write to a second node after 1 s of silence, which dates from when every write was built. One of a few rows now goes after 0.5 s. The worst freshness beside a paused or restarting node fell from 1.1 to 0.6 s.
+
 ## The command
 
 `RollingRestart` asks which of a zone's remaining nodes can stop together, restarts those, and asks again. The planner answers, since it has each collection's heat on each node. A client would need a call for each collection, and still lack that.
