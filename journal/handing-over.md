@@ -23,6 +23,8 @@ A paused leader, or a machine that loses power, closes nothing and still costs t
 
 The first version timed out in one stop of four on real processes, and writes then waited for 2.4 s. `Appender` does not tell Ratis of a follower's confirmation if the entry is committed already, and Ratis waits for just that to tell the heir to stand. `HandOverTest` now stages it. A leader that had handed over also logged an error for each of its successor's requests while it closed, and now refuses them.
 
+In a group of five, two followers once stood 39 ms apart and split the vote. The second had a majority without the first, which had moved to the next term or had yet to notice. Both cases now make it wait.
+
 ## Where the time goes
 
 We traced one stop of 0.35 s in a new cluster, on a machine with a load average of 60 on 32 cores.

@@ -15,6 +15,6 @@
 | Every starting node waits until no copy is missing | One slow node would keep a whole restarted cluster unready. Among many collections, some follower is always behind. |
 | The last node to catch up waits for the missing copies that are loading at that moment | It serves for that long without being behind the load balancer. |
 
-**Test.** `ReadinessTest.onceAllAreReadyACopyThatWasMadeAgainIsWhole`. Without the rule it fails when a failover comes between, and passes when none does, since a returning node now keeps its place.
+**Test.** `ReadinessTest.onceAllAreReadyACopyThatWasMadeAgainIsWhole`. Without the rule it fails when a failover comes between, and passes when none does, since a returning node now keeps its place. The first reproduction no longer shows the fault either way, since its replacement now loads in time.
 
 **Cost.** A copy that lacks room or cannot be loaded is not waited for, so only `safe_to_stop` shows that one.

@@ -117,19 +117,23 @@ final class HandOver {
   /**
    * Standing skips the pre-vote, and so deposes any leader. One broken connection must not do that,
    * so a majority must have lost theirs. Only the one with the longest log stands, lest they split
-   * the vote (HandOverTest).
+   * the vote, so the others wait for it even if it is the last to notice (HandOverTest).
    */
-  private static boolean isHeir(MemberStatus own, Collection<MemberStatus> others) {
+  static boolean isHeir(MemberStatus own, Collection<MemberStatus> others) {
+    if (others.stream().anyMatch(each -> each.group() == own.group() && each.term() > own.term())) {
+      return false; // Another has stood already.
+    }
     List<MemberStatus> voters =
         Stream.concat(Stream.of(own), others.stream())
             .filter(each -> each.group() == own.group() && each.term() == own.term())
-            .filter(each -> each.lostLeader() && each.caughtUp())
+            .filter(MemberStatus::caughtUp)
             .filter(each -> !own.absent().contains(each.member().id()))
             .sorted(
                 Comparator.comparing(MemberStatus::logEnd)
                     .thenComparing(each -> each.member().id()))
             .toList();
-    return voters.size() > own.roster().size() / 2 && voters.getLast().equals(own);
+    return voters.stream().filter(MemberStatus::lostLeader).count() > own.roster().size() / 2
+        && voters.getLast().equals(own);
   }
 
   private void stand(String leader, MemberStatus own) {

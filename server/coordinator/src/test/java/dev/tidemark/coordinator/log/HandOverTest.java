@@ -3,12 +3,22 @@ package dev.tidemark.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.coordinator.group.Fitness;
+import dev.tidemark.coordinator.group.LogEnd;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.MemberStatus;
+import dev.tidemark.coordinator.group.RejoinGuard;
 import dev.tidemark.wire.Connection;
+import dev.tidemark.wire.Reach;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +81,38 @@ class HandOverTest {
       group.noPreVotes = false;
       group.assertNothingLost();
     }
+  }
+
+  @Test
+  void theSecondOfFourFollowersNeverSplitsTheVote() {
+    MemberStatus second = follower(3, 1, true);
+    var others = new ArrayList<>(List.of(follower(1, 1, true), follower(2, 1, true)));
+    assertThat(HandOver.isHeir(second, others)).as("if the first is silent").isTrue();
+    others.add(follower(4, 1, false));
+    assertThat(HandOver.isHeir(second, others)).as("if it has yet to notice").isFalse();
+    others.set(2, follower(4, 2, false));
+    assertThat(HandOver.isHeir(second, others)).as("if it has stood").isFalse();
+  }
+
+  private static MemberStatus follower(int number, long term, boolean lostLeader) {
+    List<Member> five =
+        IntStream.range(0, 5).mapToObj(i -> new Member("c" + i, "localhost:1" + i)).toList();
+    return new MemberStatus(
+        five.get(number),
+        1,
+        term,
+        new LogEnd(1, number),
+        RejoinGuard.Stage.OPEN,
+        false,
+        false,
+        false,
+        Set.of(),
+        Set.of(),
+        0,
+        five,
+        lostLeader,
+        new Fitness(0, 0, Reach.Count.NONE),
+        Map.of());
   }
 
   @Test
