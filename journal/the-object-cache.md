@@ -75,6 +75,8 @@ A load at first stopped the download and went on from its bytes, which seemed fr
 
 A lost node's copy was given up as soon as its replacement was placed. `AbsentCopies` keeps it as a moving copy until the replacement is ready, and calls the move off if the old one is in sync first. Recording the reason for each move in the log was not worth a format. A new leader pairs each moving copy whose node's session has expired with a copy that is still loading, so only a node that returns within 20 s of an election loses its place (`ReturningNodeTest`). Peers also make most replacements quick, and a node that comes back after its replacement is ready gets nothing back.
 
+In one run of `bench big opaque-return --scale 0.03125 --away 45` on a crowded machine, the node fetched 0.08% again and was in sync after 8.5 s. Beside a spare that had begun its copy, it fetched 0.10% and took 9.6 s.
+
 ## What a copy for heat costs
 
 Heat asked for all its copies at the first hot reading. For a collection of 4 GB, a burst of two seconds began 16 GB of loads, none of which could arrive before it ended. Waiting for every collection would give up what [heat and freshness](heat-and-freshness.md) gained for small ones. So a collection gets 1 GiB of extra copies at once, and the rest when its heat has lasted about as long as a copy takes, at 500 MB/s, and at least 5 s. That is the rule for renting or buying: it at most doubles the wait for a copy that was needed. The rate is a round figure below the 0.74 GB/s above, and is not measured by the planner. Cool time counts against hot time, since one low reading would otherwise start the wait again (`HeatCopiesTest`).
