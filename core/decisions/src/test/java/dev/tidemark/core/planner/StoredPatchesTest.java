@@ -33,6 +33,16 @@ class StoredPatchesTest {
   }
 
   @Test
+  void tinyOnesAreJoinedSoonerInASmallCollection() {
+    start(10_000 * MB, 0);
+    submit(new Change.Seal(List.of(rig.content("shop", ONE, 2_000, MB))));
+    patch(3, 4 << 10);
+    assertThat(worker.compactions(3_000))
+        .singleElement()
+        .matches(job -> job.inputs().size() == 3 && job.context() == null);
+  }
+
+  @Test
   void thoseOfHotRowsArePrunedAndNeverFolded() {
     start(10_000 * MB, 1);
     for (int round = 0; round < 5; round++) {
@@ -59,7 +69,7 @@ class StoredPatchesTest {
   }
 
   @Test
-  void anyArePrunedAndFoldedOnceAWriteIsRefused() {
+  void anyArePrunedOnceAWriteIsRefusedAndFoldedIfNoneGetsThrough() {
     start(5_100 * MB, 47);
     patch(1, MB);
     assertThat(rig.state("shop").waiting()).isEmpty();
@@ -67,7 +77,8 @@ class StoredPatchesTest {
 
     assertThatThrownBy(() -> rig.write("shop", 300 * MB)).hasMessageContaining("lacks");
     prunes(MB / 2);
-    assertThat(worker.compactions(500)).hasSize(47).noneMatch(StoredPatchesTest::isOfPatches);
+    assertThat(worker.compactions(500)).isEmpty();
+    assertThat(worker.compactions(3_000)).hasSize(47).noneMatch(StoredPatchesTest::isOfPatches);
   }
 
   private void start(long budget, int segments) {

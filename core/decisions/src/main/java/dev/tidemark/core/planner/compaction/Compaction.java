@@ -256,14 +256,21 @@ public final class Compaction {
     for (ReplicaState replica : collection.replicas()) {
       patchedBytes = Math.max(patchedBytes, Footprint.patched(replica));
     }
+    Pressure pressure = pressure();
+    boolean stopped =
+        pressure.isDemand()
+            && bulkLoad.quietMs(collection.now()) >= Ledger.DEMAND_MS
+            && collection.state().current().pieces().stream()
+                .anyMatch(it -> it.content().isOfPatches());
     return new Situation.Conditions(
-        pressure(),
+        pressure,
         LogRoom.isDue(planner.catalog(), collection.state()),
         collection.isCoveredBy(ReplicaState::isRoutable),
         maxSegmentBytes(),
         patchedBytes,
         writes.refusesPatches(),
-        reservations.lackingRoom());
+        reservations.lackingRoom(),
+        stopped);
   }
 
   private Pressure pressure() {

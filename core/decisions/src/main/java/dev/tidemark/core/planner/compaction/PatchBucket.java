@@ -24,8 +24,16 @@ final class PatchBucket extends Bucket {
   List<Run> choose() {
     // Their numbers say which rows have taken them in, so they keep those until all have.
     free.removeIf(patches::isBeingFolded);
-    if (!takeDue() && !takeTiers(PATCH_TIER, PATCH_TIER) && isTooWide(free) && !hasJob()) {
+    if (takeDue() || takeTiers(PATCH_TIER, PATCH_TIER) || hasJob()) {
+      return runs;
+    }
+    if (isTooWide(free)) {
       add(withSmaller(free.removeLast(), free), false);
+    } else {
+      List<Piece> tiny = eagerRun(Segments.TINY_BYTES, GROWTH);
+      if (patches.isWorthJoining(tiny)) {
+        add(tiny, true);
+      }
     }
     return runs;
   }

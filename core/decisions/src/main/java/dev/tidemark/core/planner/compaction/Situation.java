@@ -50,6 +50,8 @@ record Situation(
    * @param patchedBytes the most that a node holds of rows that it has built from patches
    * @param refusesPatches whether patches were lately refused for lack of room
    * @param lackingRoom the numbers of the replacements that wait until somebody makes room
+   * @param stopped whether writes are being refused, and it has patch segments and has taken none
+   *     for a while
    */
   record Conditions(
       Pressure pressure,
@@ -58,7 +60,8 @@ record Situation(
       long maxSegmentBytes,
       long patchedBytes,
       boolean refusesPatches,
-      Set<Long> lackingRoom) {}
+      Set<Long> lackingRoom,
+      boolean stopped) {}
 
   /** A change that needed its fullest node to have so much room. */
   record Unfit(Waiting change, long room) {}

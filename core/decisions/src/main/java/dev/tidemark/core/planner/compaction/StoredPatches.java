@@ -21,6 +21,15 @@ final class StoredPatches {
   /** Pruning reads a row's id and columns. It takes those to be no longer than this. */
   private static final long READ_BYTES_PER_ROW = 256;
 
+  /** So many joins of tiny segments are taken to cost as much as one rewrite of the rows. */
+  private static final int JOINS_PER_REWRITE = 8;
+
+  /**
+   * The highest price of a fold while writes still come. At any price, a node that refused writes
+   * had all of a collection's rows rewritten for each few patches that it took.
+   */
+  private static final Pressure MOST_WHILE_WRITTEN = new Pressure(128);
+
   private final Segments segments;
   private final List<Piece> pieces;
 
@@ -72,7 +81,10 @@ final class StoredPatches {
   }
 
   private long foldsBefore() {
-    return segments.pressure.isWorth(Segments.length(pruned), Segments.length(rows))
+    long freed = Segments.length(pruned);
+    boolean paused = segments.situation.conditions().stopped();
+    return segments.pressure.isWorth(freed, Segments.length(rows))
+            && (paused || MOST_WHILE_WRITTEN.isWorth(freed, Segments.length(rows)))
             && !pruned.stream().allMatch(segments::wasRewrittenInVain)
             && rows.stream().allMatch(segments::canBeRewritten)
         ? pruned.stream().mapToLong(StoredPatches::change).min().orElse(0)
@@ -106,6 +118,13 @@ final class StoredPatches {
   /** Once most rows have been written again, reading them once more is a small price. */
   boolean needsPruning(Piece piece) {
     return worthPruning || shareOfRowsSince(piece) > 0.5;
+  }
+
+  /** A tiny segment is charged several times its length, which matters in a small collection. */
+  boolean isWorthJoining(List<Piece> tiny) {
+    long overhead =
+        tiny.stream().skip(1).mapToLong(it -> it.content().charge() - Segments.length(it)).sum();
+    return segments.pressure.isWorth(JOINS_PER_REWRITE * overhead, Segments.length(rows));
   }
 
   /** The most that pruning is likely to free. */
