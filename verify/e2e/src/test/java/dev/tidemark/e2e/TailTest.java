@@ -61,6 +61,8 @@ class TailTest {
     }
     assertThat(Backlog.sum(cluster.processes(Role.COORDINATOR), "tidemark_coordinator_tail_bytes"))
         .isPositive();
+    String saved = "tidemark_worker_write_seconds_count{outcome=\"saved\"";
+    assertThat(Backlog.sum(cluster.processes(Role.COORDINATOR), saved)).isGreaterThanOrEqualTo(19);
   }
 
   @Test

@@ -279,9 +279,9 @@ public final class Compaction {
         : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or);
   }
 
-  /** Whether its quota or one of its nodes is so full that any waste is wanted. */
+  /** Whether its quota or one of its nodes refuses writes, so that any waste is wanted. */
   public boolean lacksRoom() {
-    return pressure().isTight();
+    return pressure().isDemand();
   }
 
   /** The ledgers of the copies that were asked for. A copy for heat shapes no segment. */

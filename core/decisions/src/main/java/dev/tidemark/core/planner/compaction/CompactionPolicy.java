@@ -55,7 +55,8 @@ record CompactionPolicy(List<Run> runs, int debt) {
       runs.addAll(Scraps.runs(segments, idle));
     }
     runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::gain).reversed());
-    return new CompactionPolicy(runs, buckets.stream().mapToInt(Bucket::debt).sum());
+    List<Run> chosen = WholeRewrite.of(segments, runs).map(List::of).orElse(runs);
+    return new CompactionPolicy(chosen, buckets.stream().mapToInt(Bucket::debt).sum());
   }
 
   /** Parts segments by the index settings that their rewrites are to have. */

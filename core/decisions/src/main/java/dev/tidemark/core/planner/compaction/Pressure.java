@@ -14,6 +14,12 @@ record Pressure(int bytesPerByteFreed) {
 
   static final Pressure TIGHT = new Pressure(AT_THE_LINE);
 
+  /**
+   * Beside cramped tails the price rises this much earlier, to just short of tight. Waste would
+   * otherwise settle where they have no room, and are flushed every few writes.
+   */
+  private static final int STEPS_FOR_TAILS = 2;
+
   /** Writes are being refused, so any waste but a trace is worth it. */
   static final Pressure DEMAND = new Pressure(Integer.MAX_VALUE - 1);
 
@@ -30,9 +36,14 @@ record Pressure(int bytesPerByteFreed) {
     }
     long room = ledger.room(Ledger.Line.ROWS, 0);
     int steps = (int) Math.min(room / Math.max(1, ledger.step()), Integer.SIZE - 1);
-    return room <= 0 || ledger.isInDemand()
-        ? DEMAND
-        : new Pressure(Math.max(NONE.bytesPerByteFreed, AT_THE_LINE >> steps));
+    if (room <= 0 || ledger.isInDemand()) {
+      return DEMAND;
+    }
+    int price = AT_THE_LINE >> steps;
+    if (steps > 0 && ledger.hasCrampedTails()) {
+      price = (AT_THE_LINE - 1) >> Math.max(0, steps - STEPS_FOR_TAILS);
+    }
+    return new Pressure(Math.max(NONE.bytesPerByteFreed, price));
   }
 
   Pressure or(Pressure other) {

@@ -33,7 +33,7 @@ import java.util.Optional;
  *   <li>they take more than their share of the coordinators' or a node's room;
  *   <li>something waits for them as segments: a compaction, a listing or a later seal;
  *   <li>their writers have paused, and they are enough of the collection to matter to its waste and
- *       its summary. On a full node any are.
+ *       its summary. While writes are refused, any are.
  * </ul>
  *
  * Entries that cannot be put in service become a seal, which can wait for room, say what it lacks,
@@ -47,6 +47,9 @@ public final class Flushes {
 
   /** No tail is flushed for its share of a room before it has this much. */
   private static final long LEAST_SHARE_BYTES = 32 << 10;
+
+  private static final long AGE_OF_ONE_SHARE_MS = 10_000;
+  private static final int MOST_SHARES = 16;
 
   /** A tail matters once it has one in so many of its collection's rows. */
   private static final int SHARE_THAT_MATTERS = 20;
@@ -216,16 +219,28 @@ public final class Flushes {
       return true;
     }
     for (ReplicaState replica : collection.replicas()) {
+      double shares = ledgers.of(replica.node()).isInDemand() ? 1 : sharesByAge();
       // A tail grows from nothing to this, so together they keep about as much as they leave.
       long most =
           2
               * ledgers.of(replica.node()).roomForTails()
               / Math.min(tails, replica.node().replicas().size());
-      if (footprint.tail().of(replica.activeShards()) > Math.max(LEAST_SHARE_BYTES, most)) {
+      if (footprint.tail().of(replica.activeShards())
+          > Math.max(LEAST_SHARE_BYTES, most) * shares) {
+        ledgers.of(replica.node()).tailOutgrewShare();
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * A tail that grows quickly gets several shares. Its size then follows the square root of its
+   * rate, which gives the fewest flushes for the room.
+   */
+  private double sharesByAge() {
+    double ageMs = Math.max(1, collection.now() - oldestAt);
+    return Math.clamp(AGE_OF_ONE_SHARE_MS / ageMs, 1, MOST_SHARES);
   }
 
   /** Whether writers are far ahead of flushes that do get through, and so should wait for them. */

@@ -76,6 +76,7 @@ public final class Ledger {
 
   private long demandUntil;
   private long deletesRefusedUntil;
+  private long tailsCrampedUntil;
 
   private long unstuckAt;
 
@@ -220,6 +221,15 @@ public final class Ledger {
    */
   public long roomForTails() {
     return Math.min(spare(), free()) - step();
+  }
+
+  /** A tail is to be flushed only because there is no more {@link #roomForTails}. */
+  public void tailOutgrewShare() {
+    tailsCrampedUntil = planner.now() + DEMAND_MS;
+  }
+
+  public boolean hasCrampedTails() {
+    return planner.now() < tailsCrampedUntil;
   }
 
   /** What could be loaded at this moment. */

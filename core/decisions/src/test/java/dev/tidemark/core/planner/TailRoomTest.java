@@ -1,0 +1,80 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.planner.memory.Footprint;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How tails and tiny segments share what a nearly full node has left. */
+class TailRoomTest {
+  private Rig rig = new Rig();
+  private FakeWorker worker = new FakeWorker(rig);
+  private int writes;
+
+  TailRoomTest() {
+    rig.addNodes(1, 500 * MB);
+    rig.create("shop", 1, 1);
+    rig.create("other", 1, 1);
+    seal(2_000, 2 * MB);
+  }
+
+  @Test
+  void aSingleWriteIsFlushedOnlyOnceWritesAreRefused() {
+    fillTo(95);
+    serveInTail(new ShardLines(0, new byte[100], 1, 0, 0, 0));
+    assertThat(worker.work(3_000, Job.Flush.class)).isEmpty();
+
+    assertThatThrownBy(() -> rig.write("other", 9 * MB)).hasMessageContaining("lacks");
+    assertThat(worker.work(1_000, Job.Flush.class)).hasSize(1);
+  }
+
+  @Test
+  void aSmallCollectionIsRewrittenWholeOnceRoomIsShort() {
+    seal(50, MB / 10);
+    seal(50, MB / 10);
+    assertThat(worker.compactions(3_000)).isEmpty();
+
+    fillTo(95);
+    seal(1, 1_000);
+    assertThat(worker.compactions(1_000))
+        .singleElement()
+        .matches(job -> job.inputs().size() == 4 && job.context() != null);
+  }
+
+  /** Fake nodes hold no tails, so the entry is put in service in the log, for the next planner. */
+  private void serveInTail(ShardLines lines) {
+    long change = rig.call(append(rig.state("shop").spec(), lines)).change();
+    var served = new CatalogRecord.TailPromoted("shop", change, null);
+    rig.log.apply(new Batch(rig.log.position(), Batch.ANY_TERM, List.of(served)));
+    rig = new Rig(rig.log);
+    rig.addNodes(1, 500 * MB);
+    worker = new FakeWorker(rig);
+  }
+
+  private void seal(int rows, long bytes) {
+    var seal = new Change.Seal(List.of(rig.content("shop", ShardSet.of(0), rows, bytes)));
+    rig.call(rig.submit("shop", seal));
+  }
+
+  private void fillTo(int percent) {
+    while (Footprint.saved(rig.state("other"), ShardSet.of(0)) < (percent - 1.5) * 5 * MB) {
+      rig.write("other", 5 * MB);
+    }
+  }
+
+  private Call.Append append(CollectionSpec checked, ShardLines lines) {
+    return Call.Append.of(
+        checked, new Call.Write("write" + ++writes, writes, rig.log.token()), List.of(lines));
+  }
+}
