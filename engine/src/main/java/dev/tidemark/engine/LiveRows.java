@@ -182,9 +182,9 @@ public final class LiveRows {
     long through = 0;
     for (Marks old : marks.values()) {
       Piece piece = old.piece();
+      Draft kept = now.get(piece.id());
       if (piece.shards().contains(shard)
-          && !(now.get(piece.id()) instanceof Draft it
-              && it.rows.piece().shards().contains(shard))) {
+          && (kept == null || !kept.rows.piece().shards().contains(shard))) {
         if (old.liveIn(shard) > 0 || !TailParts.is(piece)) {
           return 0;
         }

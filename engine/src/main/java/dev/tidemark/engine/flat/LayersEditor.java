@@ -126,8 +126,8 @@ final class LayersEditor implements Layers.Editor {
             == earlier.stacks().values().stream().filter(it -> it.recent() != null).count();
     for (Draft draft : sharing) {
       bytes += LayersObject.ENTRY_BYTES + draft.recentBytes();
-      same &=
-          inherited.get(draft.piece.id()) instanceof LayerStack it && it.recent() == draft.recent;
+      LayerStack before = inherited.get(draft.piece.id());
+      same &= before != null && before.recent() == draft.recent;
     }
     if (same) {
       return earlier.shared();

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -171,13 +172,17 @@ public final class PatchFeed {
   private void write(
       SplittableRandom dice, double probed, long due, Stopwatch saves, Stopwatch fresh) {
     var batch = new PatchBatch(Stream.generate(() -> patch(dice)).limit(BATCH_ROWS).toList());
-    long[] change = {0};
-    time(saves, "", due, () -> record.saved(change[0] = save(batch.body()), batch));
-    if (change[0] > 0 && dice.nextDouble() < probed) {
+    var change = new AtomicLong();
+    time(saves, "", due, () -> change.set(save(batch.body())));
+    if (change.get() == 0) {
+      return;
+    }
+    record.saved(change.get(), batch);
+    if (dice.nextDouble() < probed) {
       SearchRequest probe =
           SearchRequest.builder()
               .ids(List.of(Shop.id(batch.patches().getFirst().row())))
-              .minChange(change[0])
+              .minChange(change.get())
               .build();
       time(
           fresh,
