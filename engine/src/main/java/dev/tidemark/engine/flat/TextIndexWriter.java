@@ -137,7 +137,8 @@ final class TextIndexWriter {
       }
     }
     for (int source = 0; source < old.length; source++) {
-      if (old[source] instanceof TextIndex index) {
+      TextIndex index = old[source];
+      if (index != null) {
         merge().add(index, newRows[source]);
       }
     }

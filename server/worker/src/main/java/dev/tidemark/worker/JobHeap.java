@@ -81,9 +81,9 @@ record JobHeap(long heapBytes, boolean onDisk) {
       Content content = piece.content();
       long whole = bytesOf(Piece.whole(piece.segment()));
       long rows = content.rows().length();
-      long perRow = PER_ROW + (graphs ? PER_GRAPH_ROW : 0);
+      int perRow = PER_ROW + (graphs ? PER_GRAPH_ROW : 0);
       double share = (double) bytesOf(piece) / whole;
-      forRows += share * (rows + perRow * content.rowCount());
+      forRows += share * (rows + (long) perRow * content.rowCount());
       forIndexes += share * PER_INDEX_BYTE * (whole - rows);
       bytes += bytesOf(piece);
     }

@@ -107,15 +107,19 @@ final class S3Uploads implements Multipart {
             .multipartUpload(all -> all.parts(parts.stream().map(S3Uploads::completed).toList()))
             .build();
     try {
-      call(action, () -> s3.completeMultipartUpload(request));
+      // S3 sends its 200 before it knows the outcome, so a reply that was cut short proves nothing.
+      if (call(action, () -> s3.completeMultipartUpload(request)).eTag() != null) {
+        return;
+      }
     } catch (IOException e) {
-      if (hasStatus(e.getCause(), NOT_FOUND)) {
-        // Either an attempt whose answer was lost has completed it, or a sweep has aborted it.
-        call(action, () -> s3.headObject(head -> head.bucket(bucket).key(request.key())));
-      } else if (!hasStatus(e.getCause(), ALREADY_THERE)) {
+      if (hasStatus(e.getCause(), ALREADY_THERE)) {
+        return;
+      } else if (!hasStatus(e.getCause(), NOT_FOUND)) {
         throw e;
       }
+      // Either an attempt whose answer was lost has completed it, or a sweep has aborted it.
     }
+    call(action, () -> s3.headObject(head -> head.bucket(bucket).key(request.key())));
   }
 
   private static CompletedPart completed(Receipt part) {

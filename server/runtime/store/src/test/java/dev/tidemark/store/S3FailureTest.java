@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
@@ -136,6 +137,26 @@ class S3FailureTest {
           .hasSizeGreaterThan(1)
           .extracting(each -> header(each, "If-None-Match"))
           .containsOnly("*");
+    }
+  }
+
+  @Test
+  void anEmptyReplyDoesNotCompleteAnUpload() throws IOException {
+    var made = new AtomicBoolean();
+    String endpoint =
+        serve(
+            exchange ->
+                answer(
+                    exchange,
+                    exchange.getRequestMethod().equals("HEAD") && !made.get() ? 404 : 200,
+                    ""));
+    try (ObjectStore _ = openAt(endpoint);
+        var alone = new S3Backend(S3Location.parse(location(endpoint)))) {
+      var upload = new Multipart.Upload("1/1-a", "id", Instant.EPOCH);
+      assertThatThrownBy(() -> alone.multipart().complete(upload, List.of()))
+          .isInstanceOf(IOException.class);
+      made.set(true);
+      alone.multipart().complete(upload, List.of());
     }
   }
 

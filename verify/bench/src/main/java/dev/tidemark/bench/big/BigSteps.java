@@ -148,14 +148,14 @@ final class BigSteps {
     double bytes = (double) cluster.status().bytes();
     BigCluster.Moved before = cluster.moved();
     LocalProcess worker = cluster.local().process("w1");
-Duration cpuBefore = worker.usage().cpu();
-double seconds = secondsOf(all);
-Duration cpu = worker.usage().cpu().minus(cpuBefore);
+    Duration cpuBefore = worker.usage().cpu();
+    double seconds = secondsOf(all);
+    Duration cpu = worker.usage().cpu().minus(cpuBefore);
     BigCluster.Moved moved = cluster.moved().since(before);
     figure("memory in use before compacting, %", 100 * bytes / plan.nodeBytes());
     figure("compacting it all, MB/s", bytes / 1e6 / seconds);
     figure("MB for each of the worker's CPU-seconds", bytes / 1e3 / cpu.toMillis());
-figure("bytes that the worker read for each", moved.readByWorkers() / bytes);
+    figure("bytes that the worker read for each", moved.readByWorkers() / bytes);
     figure("bytes that the worker wrote for each", moved.writtenByWorkers() / bytes);
     figure("bytes that the node read for each", moved.readByNodes() / bytes);
   }
