@@ -22,6 +22,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What only happens in a segment with many rows: wider numbers, and a graph. */
 class LargeSegmentTest extends ShelfTest {
@@ -97,10 +99,13 @@ class LargeSegmentTest extends ShelfTest {
     }
   }
 
-  @Test
-  void theGraphFindsNearlyAllNeighboursAndOnlyLiveOnesThatPassTheFilter() throws IOException {
+  /** Several threads build the larger one. */
+  @ParameterizedTest
+  @ValueSource(ints = {8_000, 24_000})
+  void theGraphFindsNearlyAllNeighboursAndOnlyLiveOnesThatPassTheFilter(int rows)
+      throws IOException {
     shelf.rules = Samples.rules(1);
-    seal(8_000, n -> n % 10 == 0 ? Map.of() : Map.of("look", vector(), "rev", (long) n));
+    seal(rows, n -> n % 10 == 0 ? Map.of() : Map.of("look", vector(), "rev", (long) n));
     long withoutGraph = shelf.pieces.getFirst().content().charge();
     shelf.swap(0, "look");
     assertThat(shelf.pieces.getFirst().content().charge()).isGreaterThan(withoutGraph);
@@ -111,7 +116,7 @@ class LargeSegmentTest extends ShelfTest {
       SearchRequest request =
           SearchRequest.builder()
               .vector(new VectorQuery("look", vector(), 10))
-              .filter(List.of(Filter.lt("rev", 8_000L - 200L * i)))
+              .filter(List.of(Filter.lt("rev", rows - 200L * i)))
               .build();
       List<Hit> all = model.search(request).all();
       SearchResponse answer = shelf.search(slice, request);

@@ -22,6 +22,7 @@ import dev.tidemark.model.StoredObject;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Prints the CPU time of each step of an import, and the bytes of a row, on one thread. */
+/** Prints the CPU time of each step of an import, and the bytes of a row. */
 public final class StorageBenchmark {
   private static final int SHARDS = 4;
   private static final int BATCH_ROWS = 2_500;
@@ -59,7 +60,7 @@ public final class StorageBenchmark {
   private final SplittableRandom random;
   private final PrintWriter out;
   private long changes;
-  private long lastNanos;
+  private final Map<Long, Long> nanosByThread = new HashMap<>();
 
   private StorageBenchmark(long seed, PrintWriter out) {
     this.random = new SplittableRandom(seed);
@@ -194,11 +195,16 @@ public final class StorageBenchmark {
     return text.toString().getBytes(StandardCharsets.UTF_8);
   }
 
-  /** This thread's CPU time since the last call. */
+  /** The CPU time since the last call, with that of the threads which help large builds. */
   private long lap() {
-    long before = lastNanos;
-    lastNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    return lastNanos - before;
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long nanos = 0;
+    for (long thread : threads.getAllThreadIds()) {
+      long now = threads.getThreadCpuTime(thread);
+      nanos += Math.max(0, now - nanosByThread.getOrDefault(thread, 0L));
+      nanosByThread.put(thread, now);
+    }
+    return nanos;
   }
 
   private void print(String name, double nanos) {
