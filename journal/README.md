@@ -110,6 +110,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recording which store, and which backup](recorded-identity.md): a mark in the store, and descent in the catalog.
 - [Putting back one object of a lost file](restoring-lost-objects.md): side files that reads fall back to.
 - [Finding a lost file early, and mending only what is lost](finding-a-loss-early.md): probes of queued files, and rebuilding one index.
+- [Building on the disk](building-on-disk.md): segments of 512 MiB in a heap of 4 GiB, reading parts of objects, and why small writes were slow in `big`.
 - [One cache, with ranges, parts and peers](the-object-cache.md): moving segments of 512 MB, fetching ahead of room, and a node that returns.
 
 ## The engine
