@@ -19,12 +19,18 @@ final class PostingsMerge {
   /** A term's rows are ordered through bits once it has one in so many, which beats sorting. */
   private static final int DENSE_SHARE = 1_024;
 
-  private final List<Source> sources = new ArrayList<>();
+  /** A {@link Bundle} takes indexes of fewer terms, until it has as many. */
+  private static final int BUNDLE_TERMS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8_192, 1, 1 << 20);
+
+  private final List<Terms> sources = new ArrayList<>();
+  private Bundle bundle = new Bundle();
   private final int[] lengths;
 
   // The present term's rows, and by row how often it repeats there.
   private final int[] rows;
   private int count;
+  private int lists;
   private final char[] repeats;
   private int mostRepeats;
   private final long[] bits;
@@ -38,7 +44,12 @@ final class PostingsMerge {
 
   /** {@code newRows} says what each of its rows becomes. Those that are kept keep their order. */
   void add(TextIndex index, int[] newRows) {
-    sources.add(new Source(index, newRows));
+    var source = new Source(index, newRows);
+    if (index.size() >= BUNDLE_TERMS) {
+      sources.add(source);
+    } else if (bundle.add(source) >= BUNDLE_TERMS) {
+      closeBundle();
+    }
     for (int row = 0; row < newRows.length; row++) {
       if (newRows[row] != DROPPED) {
         lengths[newRows[row]] = index.length(row);
@@ -46,8 +57,15 @@ final class PostingsMerge {
     }
   }
 
+  private void closeBundle() {
+    bundle.sort();
+    sources.add(bundle);
+    bundle = new Bundle();
+  }
+
   /** The result is read from {@code entries}, which must be empty. */
   SortedTerms merge(SpillOutput entries) {
+    closeBundle();
     var places = new IntArrayList();
     SortedMerge.run(
         sources,
@@ -61,13 +79,14 @@ final class PostingsMerge {
     return new SortedTerms(entries.read(), places.toArray(), lengths);
   }
 
-  private void gather(List<Source> having) {
+  private void gather(List<Terms> having) {
     count = 0;
     mostRepeats = 0;
-    having.forEach(Source::addRows);
-    if (having.size() > 1 && count > rows.length / DENSE_SHARE) {
+    lists = 0;
+    having.forEach(Terms::addRows);
+    if (lists > 1 && count > rows.length / DENSE_SHARE) {
       orderThroughBits();
-    } else if (having.size() > 1) {
+    } else if (lists > 1) {
       Arrays.sort(rows, 0, count);
     }
   }
@@ -98,7 +117,73 @@ final class PostingsMerge {
     }
   }
 
-  private final class Source extends SortedMerge.Cursor implements TextIndex.Postings {
+  private abstract static class Terms extends SortedMerge.Cursor {
+    /** Adds the rows of its present term. */
+    abstract void addRows();
+  }
+
+  /**
+   * Small indexes whose terms are matched by hashing. They share most of them, and passing each
+   * through a queue of 200 indexes tripled the time of a compaction.
+   */
+  private final class Bundle extends Terms {
+    private static final int NONE = -1;
+
+    private Distinct terms = new Distinct();
+
+    /** By term, its last entry. They are in the order of arrival until they are sorted. */
+    private IntArrayList lastEntries = new IntArrayList();
+
+    // By entry: its index, its place there, and the entry before it of the same term.
+    private final List<Source> owners = new ArrayList<>();
+    private final IntArrayList places = new IntArrayList();
+    private final IntArrayList earlier = new IntArrayList();
+    private int present = -1;
+
+    /** Returns how many terms it then has. */
+    int add(Source source) {
+      for (int number = 0; number < source.index.size(); number++) {
+        int place = source.index.placeOf(number);
+        count = 0;
+        source.addRowsAt(place);
+        if (count > 0) {
+          int term = terms.numberOf(new BytesRef(source.index.textAt(place)));
+          if (term == lastEntries.size()) {
+            lastEntries.add(NONE);
+          }
+          earlier.add(lastEntries.set(term, places.size()));
+          owners.add(source);
+          places.add(place);
+        }
+      }
+      return terms.size();
+    }
+
+    void sort() {
+      lastEntries =
+          IntArrayList.from(Arrays.stream(terms.sorted()).map(lastEntries::get).toArray());
+      terms = new Distinct();
+    }
+
+    @Override
+    boolean next(BytesRefBuilder into) {
+      if (++present == lastEntries.size()) {
+        return false;
+      }
+      int entry = lastEntries.get(present);
+      into.append(new BytesRef(owners.get(entry).index.textAt(places.get(entry))));
+      return true;
+    }
+
+    @Override
+    void addRows() {
+      for (int entry = lastEntries.get(present); entry != NONE; entry = earlier.get(entry)) {
+        owners.get(entry).addRowsAt(places.get(entry));
+      }
+    }
+  }
+
+  private final class Source extends Terms implements TextIndex.Postings {
     private final TextIndex index;
     private final int[] newRows;
     private int term = -1;
@@ -117,8 +202,14 @@ final class PostingsMerge {
       return true;
     }
 
+    @Override
     void addRows() {
-      index.forEachPosting(index.placeOf(term), this);
+      addRowsAt(index.placeOf(term));
+    }
+
+    void addRowsAt(int place) {
+      lists++;
+      index.forEachPosting(place, this);
     }
 
     @Override
