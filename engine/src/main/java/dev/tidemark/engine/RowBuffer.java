@@ -1,11 +1,13 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.RowParser;
+import dev.tidemark.model.CollectionSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -27,7 +29,10 @@ final class RowBuffer extends AbstractList<SealedRow> implements RandomAccess {
   /** The most that a packed row takes beside its id. */
   private static final int MOST_NUMBERS_BYTES = 48;
 
-  private final RowParser parser;
+  private final CollectionSpec spec;
+
+  /** Made with the first packed row, since most segments have a few rows. */
+  private @Nullable RowParser parser;
 
   /** By row: itself, or if it is packed the table that has its values, and null for a delete. */
   private final List<@Nullable Object> owners = new ArrayList<>();
@@ -38,8 +43,8 @@ final class RowBuffer extends AbstractList<SealedRow> implements RandomAccess {
   private final List<byte[]> pages = new ArrayList<>();
   private final ByteArrayDataOutput lastPage = new ByteArrayDataOutput();
 
-  RowBuffer(RowParser parser) {
-    this.parser = parser;
+  RowBuffer(CollectionSpec spec) {
+    this.spec = spec;
   }
 
   @Override
@@ -56,6 +61,7 @@ final class RowBuffer extends AbstractList<SealedRow> implements RandomAccess {
     }
     if (pages.isEmpty()
         || lastPage.getPosition() + MOST_NUMBERS_BYTES + row.id().length >= PAGE_BYTES) {
+      parser = parser == null ? new RowParser(spec) : parser;
       pages.add(new byte[PAGE_BYTES]);
       lastPage.reset(pages.getLast());
     }
@@ -103,7 +109,9 @@ final class RowBuffer extends AbstractList<SealedRow> implements RandomAccess {
         shard,
         id,
         seal,
-        owner instanceof RowTable table ? table.fields(storedRow, parser) : null,
+        owner instanceof RowTable table
+            ? table.fields(storedRow, Objects.requireNonNull(parser))
+            : null,
         kind == RowMark.Kind.PLAIN
             ? RowMark.PLAIN
             : new RowMark(kind, in.readVLong() - 1, in.readVLong()),

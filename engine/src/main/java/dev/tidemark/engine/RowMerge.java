@@ -55,7 +55,7 @@ final class RowMerge {
   List<SealedRow> all(Content content, RowTable table) {
     var asStored = new Segment(0, 0, Segment.Origin.COMPACT, content);
     var piece = new PieceRows(Piece.whole(asStored), table);
-    var rows = new RowBuffer(parser);
+    var rows = new RowBuffer(rules.spec());
     for (int row = 0; row < piece.table().size(); row++) {
       byte[] id = piece.table().id(row);
       rows.add(piece.read(ShardHash.shard(id, rules.spec().shards()), row, id, parser));

@@ -1,6 +1,5 @@
 package dev.tidemark.engine;
 
-import dev.tidemark.api.RowParser;
 import dev.tidemark.model.BuildRules;
 import java.io.IOException;
 import java.util.List;
@@ -44,7 +43,7 @@ final class SegmentCutter implements RowMerge.Sink {
     this.limit = rules.maxSegmentBytes();
     this.spanningLimit = spanningLimit;
     allowance = limit;
-    rows = new RowBuffer(new RowParser(rules.spec()));
+    rows = new RowBuffer(rules.spec());
   }
 
   /** Has no segment built from more than so many estimated bytes. */

@@ -59,7 +59,7 @@ class SpilledBuildTest extends ShelfTest {
     sealOverlapping(1_000);
     List<SealedRow> some =
         new RowMerge(shelf.engine, shelf.rules, shelf::read).all(shelf.pieces.getFirst().content());
-    var buffer = new RowBuffer(new RowParser(shelf.spec()));
+    var buffer = new RowBuffer(shelf.spec());
     var expected = new ArrayList<SealedRow>();
     for (int kept : new int[] {70_000, 9_000, 1, 0, 5}) {
       while (expected.size() < RowBuffer.UNPACKED_ROWS + 20_000) {
