@@ -50,6 +50,7 @@ public final class Catalog {
   private int level;
   private long loggedBytes;
   private long tailBytes;
+  private long tailCopyBytes;
   private int tails;
 
   public Catalog() {
@@ -270,6 +271,7 @@ public final class Catalog {
     countTail(state, 1);
     collections.put(name, state);
     if (state.draft() != null) {
+      tailCopyBytes += tailBytesOfOwner(name);
       drafts.computeIfAbsent(DraftName.owner(name), _ -> new ArrayList<>()).add(name);
     }
   }
@@ -303,6 +305,7 @@ public final class Catalog {
     CollectionState dropped = Objects.requireNonNull(collections.remove(name), name);
     loggedBytes -= dropped.loggedBytes();
     countTail(dropped, -1);
+    tailCopyBytes -= dropped.draft() == null ? 0 : tailBytesOfOwner(name);
     if (format >= 4) {
       revisions.drop(name, dropped.spec().id(), uploadEpoch);
     }
@@ -369,12 +372,23 @@ public final class Catalog {
     return tailBytes;
   }
 
+  /** The same with the copies that their drafts have taken, or will. */
+  public long tailBytesWithCopies() {
+    return tailBytes + tailCopyBytes;
+  }
+
   /** How many collections have entries in their tails. */
   public int tails() {
     return tails;
   }
 
+  private long tailBytesOfOwner(String draft) {
+    return collection(DraftName.owner(draft)).map(it -> it.tail().all().heapBytes()).orElse(0L);
+  }
+
   private void countTail(CollectionState state, int sign) {
+    int copies = drafts.getOrDefault(state.spec().name(), List.of()).size();
+    tailCopyBytes += state.tail().all().heapBytes() * copies * sign;
     tailBytes += sign * state.tail().all().heapBytes();
     tails += state.tail().entries().isEmpty() ? 0 : sign;
   }

@@ -102,7 +102,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
     long all = planner.settings().tailBytes();
     long own = Tail.MAX_BYTES;
     long has = runtime.state().tail().all().heapBytes() + bytes;
-    long allHave = planner.catalog().tailBytes() + bytes;
+    long allHave = planner.catalog().tailBytesWithCopies() + bytes;
     if (!onlyDeletes) {
       all -= all / DELETES_SHARE;
       own -= own / DELETES_SHARE;

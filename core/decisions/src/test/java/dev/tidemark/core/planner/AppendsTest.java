@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Tail;
 import dev.tidemark.core.catalog.Trail;
@@ -134,6 +135,25 @@ class AppendsTest {
     assertThat(rig.state("shop/next").trail().orElseThrow().entries())
         .extracting(entry -> entry.segments().getFirst().origin(), Trail.Entry::through)
         .containsExactly(tuple(Segment.Origin.LINES, 100L), tuple(Segment.Origin.SEAL, 101L));
+  }
+
+  @Test
+  void aTailCountsOnceMoreForEachDraft() {
+    appendLargeRows();
+    for (String draft : List.of("shop/a", "shop/b")) {
+      rig.call(
+          new Call.Guarded<>(
+              new Call.CreateDraft("shop", draft, null, false, false), draft, rig.log.token()));
+    }
+    rig.call(append(spec(), row(100)));
+    assertThat(rig.log.tailBytesWithCopies()).isEqualTo(3 * rig.log.tailBytes());
+    assertThat(new Catalog(rig.log.image()).tailBytesWithCopies())
+        .isEqualTo(3 * rig.log.tailBytes());
+
+    rig.call(new Call.Drop("shop/a"));
+    assertThat(rig.log.tailBytesWithCopies()).isEqualTo(2 * rig.log.tailBytes());
+    rig.call(new Call.Drop("shop"));
+    assertThat(rig.log.tailBytesWithCopies()).isZero();
   }
 
   private void appendLargeRows() {

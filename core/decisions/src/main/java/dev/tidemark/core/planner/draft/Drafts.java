@@ -262,6 +262,14 @@ public final class Drafts {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "a collection has at most " + MAX_DRAFTS + " drafts; publish or discard one first");
+    } else if (planner.catalog().tailBytesWithCopies() + collection.state().tail().all().heapBytes()
+        > planner.settings().tailBytes()) {
+      collection.jobs().flushes().want();
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "too many small writes of "
+              + collection.name()
+              + " wait for the store for another draft to copy them");
     } else {
       begin(new CatalogRecord.Drafted(spec, call.fromCurrent(), call.follow()));
     }

@@ -211,7 +211,7 @@ public final class Flushes {
     int tails = planner.catalog().tails();
     // A share of what is free shrinks as the room fills, which spreads out tails that grow alike.
     // They settle at half of the room.
-    long taken = planner.catalog().tailBytes();
+    long taken = planner.catalog().tailBytesWithCopies();
     long room = planner.settings().tailBytes();
     if (entries.rows() >= MAX_ROWS
         || entries.charge() >= 2 * maxBytes(compaction.maxSegmentBytes())
