@@ -205,6 +205,50 @@ class ImportErasureTest {
     assertThat(row("new")).hasToString("{\"title\":\"Ash\"}");
   }
 
+  @Test
+  void aFileThatRepeatsAnIdCanBeImportedAgain() throws IOException {
+    Path rows = file("{\"id\":\"new\",\"title\":\"Ash\"}\n{\"id\":\"new\",\"stock\":1}\n");
+    cli.ok("import", shop, rows);
+    cli.ok("import", shop, rows);
+
+    assertThat(row("new")).hasToString("{\"stock\":1}");
+    assertThat(
+            cli.fails(
+                "import",
+                shop,
+                file("{\"id\":\"new\"}\n".repeat(2) + "{\"id\":\"bare\",\"stock\":1}\n".repeat(2))))
+        .contains("line 1: ", "--clear stock");
+  }
+
+  @Test
+  void aRowThatTheFileDeletesCanComeBackWithFewerFields() throws IOException {
+    cli.ok("import", shop, file("id,title,_delete\nstocked,,true\nstocked,Elm,\n"));
+
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+  }
+
+  @Test
+  void aStreamReplacesItsOwnRowLongAfterThatWasSaved() throws Exception {
+    Path rows =
+        file(
+            "{\"id\":\"new\",\"stock\":1}\n"
+                + lines(12_000, "{\"id\":\"p%d\"}\n")
+                + "{\"id\":\"new\",\"title\":\"Ash\"}\n");
+    Process run =
+        Cli.process(
+                dir.resolve("log"),
+                "import",
+                shop,
+                "-",
+                "--batch-rows=1000",
+                "--url=" + Clusters.shared().url())
+            .redirectInput(rows.toFile())
+            .start();
+
+    assertThat(run.waitFor()).isZero();
+    assertThat(row("new")).hasToString("{\"title\":\"Ash\"}");
+  }
+
   /** Another feed's rows overtake the catalogue's batch. */
   private void importBehind(Path feed, Path catalogue, String... flags) throws IOException {
     Object[] overtaking =

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Stops an input that would erase a stored value without naming its field.
+ * Stops an input that would erase a stored value without naming its field in any line of that id.
  *
  * <p>A row replaces the whole earlier row, so a catalogue without stock erased what the stock feed
  * had written. But leaving a key out is also how JSON ends a discount, and the two inputs can have
@@ -35,6 +35,7 @@ final class ErasureCheck {
   private final TidemarkClient client;
   private final String target;
   private final RowSource source;
+  private final NamedById named;
   private final int batchRows;
   private final List<Line> held = new ArrayList<>();
   private long heldBytes;
@@ -43,10 +44,12 @@ final class ErasureCheck {
    * @param target the rows of a draft replace its collection's too, once it is published
    * @param batchRows the most lines of a stream that it may hold back
    */
-  ErasureCheck(TidemarkClient client, String target, RowSource source, int batchRows) {
+  ErasureCheck(
+      TidemarkClient client, String target, RowSource source, NamedById named, int batchRows) {
     this.client = client;
     this.target = target;
     this.source = source;
+    this.named = named;
     this.batchRows = batchRows;
   }
 
@@ -54,6 +57,15 @@ final class ErasureCheck {
   void compareAhead(CollectionSpec spec) {
     if (replaced().allMatch(collection -> fieldsAtRisk(collection, source::leavesOut).isEmpty())) {
       return;
+    }
+    if (source.mayRepeatAny()) {
+      source.peek(
+          spec,
+          line -> {
+            if (source.mayRepeat(line.id())) {
+              named.add(line);
+            }
+          });
     }
     source.peek(
         spec,
@@ -67,6 +79,9 @@ final class ErasureCheck {
 
   /** Takes the next line of a stream. */
   void add(Line line, Consumer<Line> onward) {
+    if (!source.keepsOtherFields()) {
+      named.add(line);
+    }
     if (holdIsFullWith(line) || held.size() >= batchRows) {
       flush(onward);
     }
@@ -79,13 +94,19 @@ final class ErasureCheck {
     heldBytes = 0;
     Map<String, Set<String>> stored = valuesAtRisk(lines);
     Function<Line, Stream<String>> erased =
-        line -> stored.getOrDefault(line.id(), Set.of()).stream().filter(line::leavesOut);
+        line ->
+            stored.getOrDefault(line.id(), Set.of()).stream()
+                .filter(field -> erasesUnasked(line, field));
     for (Line line : lines) {
       if (erased.apply(line).findAny().isPresent()) {
         throw refusal(line, lines.stream().flatMap(erased).distinct().sorted().toList());
       }
       onward.accept(line);
     }
+  }
+
+  private boolean erasesUnasked(Line line, String field) {
+    return line.leavesOut(field) && !named.names(line.id(), field) && !named.deletes(line.id());
   }
 
   private static ImportException refusal(Line at, List<String> fields) {

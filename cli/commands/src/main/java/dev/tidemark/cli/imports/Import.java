@@ -15,7 +15,7 @@ public final class Import {
   private final TidemarkClient client;
   private final String collection;
   private final int batchRows;
-  private final int parallel;
+  private final NamedById named;
   private final Batches batches;
   private final UnknownIds unknownIds;
   private @Nullable ErasureCheck streamCheck;
@@ -25,7 +25,8 @@ public final class Import {
     this.client = client;
     this.collection = collection;
     this.batchRows = batchRows;
-    this.parallel = parallel;
+    // A look-up may not see the batches that are under way, so their ids must be remembered.
+    named = new NamedById((parallel + 3L) * batchRows);
     unknownIds = new UnknownIds(client, collection);
     batches =
         new Batches(
@@ -39,7 +40,7 @@ public final class Import {
    * only the first rows can be checked now, so the rest are as they come.
    */
   public void keepValuesOf(String existing, RowSource source, CollectionSpec spec) {
-    var check = new ErasureCheck(client, existing, source, batchRows);
+    var check = new ErasureCheck(client, existing, source, named, batchRows);
     check.compareAhead(spec);
     streamCheck = source.isStream() ? check : null;
   }
@@ -47,7 +48,7 @@ public final class Import {
   /** Other feeds may join a stream, so its rows are checked even in a collection that it made. */
   public void created(String made, RowSource source, List<Field> fields) {
     if (source.isStream()) {
-      streamCheck = new ErasureCheck(client, made, source, batchRows);
+      streamCheck = new ErasureCheck(client, made, source, named, batchRows);
     } else {
       ownFields = namesOf(fields);
     }
@@ -70,7 +71,7 @@ public final class Import {
 
   /** At a bad row, saves all the rows before it and then throws. */
   public void run(RowSource source, CollectionSpec spec, Function<Field, CollectionSpec> addField) {
-    var unnamed = new UnnamedFields(source, ownFields, (parallel + 2) * batchRows);
+    var unnamed = new UnnamedFields(source, ownFields, named);
     // A publish carries over what other feeds write meanwhile, so a draft takes rows whole.
     boolean isDraft = DraftName.isDraft(collection);
     Consumer<Line> save =

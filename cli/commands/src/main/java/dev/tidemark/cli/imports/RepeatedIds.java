@@ -53,6 +53,10 @@ final class RepeatedIds {
     return cutShort ? _ -> true : id -> Arrays.binarySearch(twice, hash(id)) >= 0;
   }
 
+  boolean mayHaveRepeats() {
+    return cutShort || doubt().isPresent();
+  }
+
   Optional<String> doubt() {
     Arrays.sort(hashes, 0, rows);
     int repeats = 0;

@@ -51,6 +51,7 @@ public final class RowSource implements Closeable {
   private @Nullable CheckedLines checked;
   private NamedFields named = new NamedFields();
   private Predicate<String> mayRepeat = _ -> true;
+  private boolean mayRepeatAny = true;
   private boolean isNew;
 
   /** How much of the heap a file's checked lines may take. */
@@ -186,6 +187,7 @@ public final class RowSource implements Closeable {
       converter.doubtCurrencies();
     }
     mayRepeat = ids.repeats();
+    mayRepeatAny = ids.mayHaveRepeats();
     checked = pipe == null ? lines : null;
     return new Checked(spec.fields(), rows, lines.jsonBytes());
   }
@@ -220,6 +222,11 @@ public final class RowSource implements Closeable {
   /** Whether a file that has been checked may have several lines with this id. */
   boolean mayRepeat(String id) {
     return mayRepeat.test(id);
+  }
+
+  /** The same for any id. */
+  boolean mayRepeatAny() {
+    return mayRepeatAny;
   }
 
   /** Hands over the rows of a file, or the first rows of a stream, and uses none up. */

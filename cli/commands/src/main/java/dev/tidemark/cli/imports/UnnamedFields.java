@@ -2,9 +2,7 @@ package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.Json;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
@@ -16,19 +14,18 @@ import tools.jackson.databind.node.ObjectNode;
 final class UnnamedFields {
   private final RowSource source;
   private final List<String> own;
-  private final int unseenRows;
-  private final SequencedSet<String> recentIds = new LinkedHashSet<>();
+  private final NamedById streamed;
   private final Set<String> namedSoFar = new HashSet<>();
   private List<String> fields = List.of();
 
   /**
    * @param own the fields that the import has just made, which no other feed knows of
-   * @param unseenRows how many of a stream's last lines a look-up may not see yet
+   * @param streamed what a stream's lines have named so far
    */
-  UnnamedFields(RowSource source, List<String> own, int unseenRows) {
+  UnnamedFields(RowSource source, List<String> own, NamedById streamed) {
     this.source = source;
     this.own = own;
-    this.unseenRows = unseenRows;
+    this.streamed = streamed;
   }
 
   /** Goes on with the fields that the collection has now. */
@@ -37,7 +34,7 @@ final class UnnamedFields {
   }
 
   Line keptBy(Line line) {
-    boolean repeats = source.isStream() ? isRecent(line.id()) : source.mayRepeat(line.id());
+    boolean repeats = !source.isStream() && source.mayRepeat(line.id());
     namedSoFar.addAll(line.named());
     if (!line.isWholeRow() || fields.stream().allMatch(field -> sets(line, field, repeats))) {
       return line;
@@ -57,15 +54,7 @@ final class UnnamedFields {
     return line.named().contains(field)
         || source.clears(field)
         || own.contains(field)
+        || streamed.names(line.id(), field)
         || (repeats && namedSoFar.contains(field));
-  }
-
-  private boolean isRecent(String id) {
-    boolean recent = recentIds.contains(id);
-    recentIds.addLast(id);
-    if (recentIds.size() > unseenRows) {
-      recentIds.removeFirst();
-    }
-    return recent;
   }
 }
