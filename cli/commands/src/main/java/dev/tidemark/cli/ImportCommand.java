@@ -205,7 +205,7 @@ final class ImportCommand implements Callable<Integer> {
     }
     Saved saved;
     try (var _ = new BlockageWatch(admin, target, note)) {
-      job.run(source, specOf(fields), addField);
+      job.run(source, checked, specOf(fields), addField);
       saved = replacement == null ? job.halt() : replacement.publish(job.halt());
     }
     bar.clear();

@@ -22,6 +22,12 @@ import java.util.concurrent.Future;
 final class Batches {
   private static final int MAX_BYTES = 4 << 20;
 
+  /**
+   * A node keeps room for an upsert twice, and twice for the largest row that it could meet. So a
+   * batch of this length needs about the room of a full one of whole rows.
+   */
+  private static final int MAX_UPSERT_BYTES = MAX_BYTES / 8;
+
   /** Saves JSON Lines as one change, and gives its number. */
   interface Sink {
     CompletableFuture<Long> write(byte[] jsonLines);
@@ -41,6 +47,11 @@ final class Batches {
   private int rows;
   private long firstLine;
   private long lastLine;
+  private boolean hasUpserts;
+
+  /** Whether the lines since the last flush are too many to be saved at one instant. */
+  private boolean parted;
+
   private boolean halted;
   private boolean failed;
 
@@ -48,6 +59,11 @@ final class Batches {
     this.sink = sink;
     this.maxRows = maxRows;
     this.parallel = parallel;
+  }
+
+  /** Says how much is to come. */
+  void expect(long allRows, long jsonBytes) {
+    parted = allRows > maxRows || jsonBytes > MAX_BYTES;
   }
 
   void add(Line line) {
@@ -58,7 +74,9 @@ final class Batches {
     ids.add(line.id());
     body.writeBytes(line.json());
     body.write('\n');
-    if (rows >= maxRows || body.size() >= MAX_BYTES) {
+    hasUpserts |= line.upsert();
+    if (rows >= maxRows || body.size() >= (parted && hasUpserts ? MAX_UPSERT_BYTES : MAX_BYTES)) {
+      parted = true;
       send();
     }
   }
@@ -77,6 +95,7 @@ final class Batches {
     if (rows > 0) {
       send();
     }
+    parted = false;
     while (!inFlight.isEmpty()) {
       awaitOldest();
     }
@@ -127,6 +146,7 @@ final class Batches {
     body.reset();
     ids = new HashSet<>();
     rows = 0;
+    hasUpserts = false;
   }
 
   private void awaitOldest() {

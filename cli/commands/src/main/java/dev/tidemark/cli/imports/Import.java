@@ -70,7 +70,12 @@ public final class Import {
   }
 
   /** At a bad row, saves all the rows before it and then throws. */
-  public void run(RowSource source, CollectionSpec spec, Function<Field, CollectionSpec> addField) {
+  public void run(
+      RowSource source,
+      RowSource.Checked checked,
+      CollectionSpec spec,
+      Function<Field, CollectionSpec> addField) {
+    batches.expect(checked.rows(), checked.bytes());
     var unnamed = new UnnamedFields(source, ownFields, named);
     // A publish carries over what other feeds write meanwhile, so a draft takes rows whole.
     boolean isDraft = DraftName.isDraft(collection);

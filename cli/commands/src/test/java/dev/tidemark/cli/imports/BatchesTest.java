@@ -10,6 +10,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -52,6 +53,30 @@ class BatchesTest {
     assertThat(saved).isEqualTo(expected);
     assertThat(batches.halt().describe())
         .isEqualTo("Saved 600 rows (lines 1 to 600), up to change 200.");
+  }
+
+  @Test
+  void upsertsGoInSmallerBatchesUnlessOneCanHoldThemAll() {
+    assertThat(kilobytesOfBatches(5_120, false)).containsExactly(4_096, 1_024);
+    assertThat(kilobytesOfBatches(5_120, true)).hasSize(10).containsOnly(512);
+    assertThat(kilobytesOfBatches(4_000, true)).containsExactly(4_000);
+  }
+
+  private static List<Integer> kilobytesOfBatches(int rows, boolean upserts) {
+    var lengths = new ArrayList<Integer>();
+    Batches.Sink sink =
+        body -> {
+          lengths.add(body.length >> 10);
+          return CompletableFuture.completedFuture(1L);
+        };
+    var batches = new Batches(sink, 10_000, 4);
+    var json = new byte[1_023];
+    batches.expect(rows, (long) rows * json.length);
+    for (int row = 0; row < rows; row++) {
+      batches.add(new Line(row, "p" + row, upserts, upserts, false, Set.of(), json));
+    }
+    batches.flush();
+    return lengths;
   }
 
   @Test
