@@ -22,6 +22,8 @@ final class Clusters {
       // These processes live for seconds, too few for the optimising compiler to pay.
       options.jvmFlags(role, "-ea", "-XX:TieredStopAtLevel=1");
     }
+    // Limits follow this heap, and must not differ from one machine to the next.
+    options.jvmFlags(Role.COORDINATOR, "-Xmx1g");
     // At least two event loops, on any machine and for any number of nodes. One hides races.
     return options.leastNodeCores(4);
   }
