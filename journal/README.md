@@ -47,7 +47,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A digest of what was applied](digests.md): how a member finds that it differs, and why the leader is not trusted.
 - [The start-up gate](start-up-gate.md) †: a member with an old or empty disk.
 - [Restarting a coordinator while another is dead](absent-members.md): the leader marks members absent.
-- [Restarting a majority while another is dead](recorded-absences.md): a long absence is on record in the store.
+- [Restarting a majority while another is dead](recorded-absences.md): why the store may not vouch for an absence, and `--force` alone.
 - [What may cost a leader its office](staying-in-office.md): busy threads, pauses, and a save that outlasted a cut.
 - [Failure at peak, and retries that multiply](failure-at-peak.md): cuts, rehearsed take-overs, and one layer that retries.
 - [A node that has the data but cannot carry the load](warming-up.md): why `safe_to_stop` waits for the compilers.

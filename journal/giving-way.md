@@ -39,6 +39,6 @@ These are single runs of 3 coordinators, 2 workers and 3 nodes at 20 writes a se
 | disk hangs | 0.09 s; 4.8 s | 0.01 s; 2.7 s |
 | links to nodes and workers are cut for 30 s | 14.6 s; 29.1 s | 0.05 s; 2.9 s |
 
-A cluster of 3 coordinators then took 31,876 writes in 31 minutes, on 32 cores with a load average of 68 to 441 and a shared disk. Its slowest write took 1.7 s, and its leader never changed.
+A cluster of 3 coordinators then took 36,559 writes in 31 minutes, on 32 cores with a load average of 47 to 247 and a shared disk. Its slowest write took 0.93 s, and its leader never changed.
 
 The slow disk is a delay before each sync of the log. A real one also slows the saving of a vote, which no test has tried.

@@ -4,9 +4,11 @@
 
 A zone is lost, with its coordinator. Days later the other two restart together, and refuse all writes for good. Their logs say that the third is [absent](absent-members.md), but both disks could be old copies from before it returned. Even `replace-member --force` did nothing until a third process was started.
 
-## What it does
+## What we built, and removed
 
-After 45 s of absence, the leader commits a random *ticket* for it, and then adds the note `absent-TICKET` to the store. A member with a ticket returns only after `back-TICKET` is there too. The gate does without a silent member if the longest log that it hears has its ticket, and the store has only the first note. It looks both up by name.
+The code, its tests and its model are at `1e1df120`. This section describes that commit.
+
+After 45 s of absence, the leader commits a random *ticket* for it, and then adds the note `absent-TICKET` to the store. A member with a ticket returns only after `back-TICKET` is there too. The gate does without a silent member if the longest log that it hears has its ticket, and the store has only the first note.
 
 We added that to `group.pml` before writing the code. It is safe with two restarts on any old disks, two tickets, notes that arrive late, and a reading of the store that is as old as the process. It fails if a member returns without the second note, or if the first is written before its ticket is committed. The model has tickets only for a group of three.
 
@@ -17,9 +19,16 @@ We added that to `group.pml` before writing the code. It is safe with two restar
 | The entry's index as the ticket | After a forced start, an index is used again. |
 | Deleting the note at the return | A late write would bring it back. |
 
-The model assumes that some disk keeps each confirmed entry. After a forced start, every log may have lost the ticket, and the member returns with no note. So a forced start first lists the notes, and ends every ticket that its longest log lacks (`AbsenceTest.aRecordOfAnAbsenceEndsIfEveryLogHasLostIt`).
+The model assumes that some disk keeps each confirmed entry. After a forced start, every log may have lost the ticket, and the member returns with no note. So a majority that restarts first ends every ticket that its longest log lacks (`AbsenceTest.aRecordOfAnAbsenceEndsIfEveryLogHasLostIt`).
 
-**What it trusts.** Only a forced start looks for lost tickets. And the store must not lose the second note while a majority of disks goes back to the time of the absence and the returned member is silent. Those three together would lose what was saved since, where 0.5.0 waited.
+## Why it was removed
+
+It was not as safe as waiting. A model that had not written it broke it twice on real processes, each time outside what `group.pml` assumes:
+
+- **The store has copies too.** The absent member had returned, and rows were confirmed. The other two then started on old disks, and the first node to start had an old copy of the store. The gate opened, and the third member's sound log was later overwritten. 0.5.0 waits for that member, and loses nothing.
+- **No disk need have kept a confirmed entry.** Both live members went back to old disks while a node ran. A change number was used twice, and the node answered with the lost write in place of the new one.
+
+A jump in numbers would cure the second. The first needs a proof that the store is current, which an old catalog cannot give. Any note in the store that opens the gate has that flaw.
 
 ## Force alone
 
@@ -27,7 +36,7 @@ An empty member's answer adds nothing to the gate's floor, so a seat that was gi
 
 ## What still waits
 
-After all three have stopped and one stays down, the other two wait for it or for `--force`. That is so even after clean stops, for which we had planned a note of where the log ended. We found no safe and simple one:
+Two that restart together wait for the third or for `--force`. That is so even after clean stops, for which we had planned a note of where the log ended. We found no safe and simple one:
 
 - The member that stops must know that it leaves no majority. Silence does not show that. If the others go on, it later rejoins without the store, and its note stays there, false.
 - Coordinators reach the store through nodes and workers, which have often stopped first.

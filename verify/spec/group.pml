@@ -1,7 +1,6 @@
 /*
  * A coordinator group: Raft, with members that come back on old or empty disks, the gate
- * (RejoinGuard, RollCall, Admission), absence (Attendance), its record in the store (AbsenceNotes)
- * and reads by heartbeat (ReadRounds).
+ * (RejoinGuard, RollCall, Admission), absence (Attendance) and reads by heartbeat (ReadRounds).
  *
  * Checked: while any disk holds a confirmed entry, every leader of a later term holds it too; and a
  * read is never answered from less than had been confirmed when it arrived.
@@ -9,12 +8,10 @@
  * Left out: an election, a round of polls and the copying of a log are one step each, though any of
  * them may never happen, which is how partitions and pauses appear. An old disk has any prefix of
  * the log and any earlier term. Every entry is an attendance, since data would add only length.
- * Only the last member's absences are recorded.
  *
  * check with: -DCRASHES=2 -DTERMS=3 -DLENGTH=4
  * check with: -DCRASHES=3 -DTERMS=2 -DLENGTH=5
  * check with: -DCRASHES=2 -DTERMS=3 -DLENGTH=3 -DREADS
- * check with: -DCRASHES=2 -DTERMS=2 -DLENGTH=6 -DLEAVING=1 -DTICKETS=2
  * check with: -DN=5 -DCRASHES=2 -DTERMS=2 -DLENGTH=3 -DCRASHING=2 -DLEAVING=2
  */
 #ifndef N
@@ -28,9 +25,6 @@
 #endif
 #ifndef LENGTH
 #define LENGTH 4
-#endif
-#ifndef TICKETS
-#define TICKETS 0 /* How many absences may be recorded. */
 #endif
 #define MAJORITY (N / 2 + 1)
 #define ALL ((1 << N) - 1)
@@ -113,20 +107,6 @@
 #define MAY_READ(leader) READY(leader)
 #endif
 
-#ifdef WITHOUT_A_NOTE_BEFORE_A_RETURN /* -DTERMS=2 -DLENGTH=6 -DLEAVING=1 -DTICKETS=1 */
-#define MAY_DROP(t) true
-#else
-#define MAY_DROP(t) IN(backNotes, t)
-#endif
-
-#ifdef WITHOUT_COMMITTING_A_TICKET /* -DLEAVING=1 -DTICKETS=1 */
-#define TICKET_AT_ONCE true
-#define NOTE_FROM(m) last[m]
-#else
-#define TICKET_AT_ONCE false
-#define NOTE_FROM(m) commit[m]
-#endif
-
 #ifndef CRASHING
 #define CRASHING N /* Only the first so many restart or stand for election. */
 #endif
@@ -150,19 +130,14 @@
 /* On disk. Entry 0 is the founding one, and slots past the end are zero. */
 byte term[N], last[N];
 byte entryTerm[N * (LENGTH + 1)], absent[N * (LENGTH + 1)], returning[N * (LENGTH + 1)];
-byte ticket[N * (LENGTH + 1)];
 byte blank;
-
-/* In the store, as sets of tickets. A note that has been sent may arrive at any time. */
-byte sentNotes, absentNotes, backNotes;
 
 /* In memory. A leader's acks are the members that have had its whole log. */
 byte stage[N], floorEnd[N], commit[N], acks[N], leaders;
 byte reader = N, answers;
-byte standing[N]; /* The tickets that each last saw stand, however long ago in its life. */
 
 /* What only the checker knows. */
-byte confirmed, confirmedTerm, readMustSee, crashes, tickets;
+byte confirmed, confirmedTerm, readMustSee, crashes;
 byte shelved; /* Blank members whose dead machine's own disk holds the confirmed entry. */
 
 /* Scratch, which is zero between steps. */
@@ -188,7 +163,7 @@ inline depose(m) {
 
 inline cut(m, length) {
   for (i : length + 1 .. LENGTH) {
-    entryTerm[AT(m, i)] = 0; absent[AT(m, i)] = 0; returning[AT(m, i)] = 0; ticket[AT(m, i)] = 0
+    entryTerm[AT(m, i)] = 0; absent[AT(m, i)] = 0; returning[AT(m, i)] = 0
   }
   last[m] = length;
   commit[m] = (commit[m] > length -> length : commit[m])
@@ -198,7 +173,6 @@ inline append(m, away, back) {
   entryTerm[AT(m, last[m] + 1)] = term[m];
   absent[AT(m, last[m] + 1)] = away;
   returning[AT(m, last[m] + 1)] = back;
-  ticket[AT(m, last[m] + 1)] = ticket[AT(m, last[m])];
   last[m]++;
   acks[m] = 1 << m
 }
@@ -206,7 +180,6 @@ inline append(m, away, back) {
 inline openIfCaughtUp(m) {
   if
   :: stage[m] == CATCHING_UP && END(m) >= floorEnd[m] ->
-     standing[m] = 0;
      stage[m] = OPEN; floorEnd[m] = 0; blank = blank & ~(1 << m); shelved = shelved & ~(1 << m)
   :: else
   fi
@@ -241,7 +214,6 @@ inline replicate() {
   term[b] = term[a];
   for (i : 0 .. LENGTH) {
     entryTerm[AT(b, i)] = entryTerm[AT(a, i)];
-    ticket[AT(b, i)] = ticket[AT(a, i)];
     absent[AT(b, i)] = absent[AT(a, i)];
     returning[AT(b, i)] = returning[AT(a, i)]
   }
@@ -279,14 +251,6 @@ inline poll() {
     }
     y = y | ((k < VOUCHERS) << j)
   }
-  b = a; /* The longest log that was heard. */
-  for (j : 0 .. N - 1) {
-    b = (IN(set, j) && END(j) > END(b) -> j : b)
-  }
-  if
-  :: !IN(set, N - 1) && IN(standing[a], ticket[AT(b, last[b])]) -> y = y & ~(1 << (N - 1))
-  :: else
-  fi;
   k = 0; /* Those of them that have restarted. */
   for (j : 0 .. N - 1) {
     k = k | ((IN(y, j) && stage[j] != OPEN) << j)
@@ -325,7 +289,6 @@ inline restart(anew) {
      cut(a, x);
      term[a] = y;
      stage[a] = HELD;
-     standing[a] = 0;
      floorEnd[a] = 0
   :: else
   fi
@@ -356,28 +319,12 @@ active proctype group() {
           :: b != a && commit[a] == last[a] && last[a] < LENGTH ->
              x = absent[AT(a, last[a])];
              y = returning[AT(a, last[a])];
-             k = (b == N - 1 -> ticket[AT(a, last[a])] : 0);
              if
              :: !IN(x, b) && COUNT(x | y | (1 << b)) < MAJORITY && b >= N - LEAVING ->
-                append(a, x | (1 << b), y & ~(1 << b));
-                if
-                :: TICKET_AT_ONCE && tickets < TICKETS -> tickets++; ticket[AT(a, last[a])] = tickets
-                :: else
-                fi
-             :: IN(x, b) && b == N - 1 && k == 0 && tickets < TICKETS ->
-                append(a, x, y); tickets++; ticket[AT(a, last[a])] = tickets
-             :: k > 0 && MAY_DROP(k) -> append(a, x, y); ticket[AT(a, last[a])] = 0
-             :: IN(x, b) && (k == 0 || MAY_DROP(k)) ->
-                append(a, x & ~(1 << b), y | RETURNING(b));
-                ticket[AT(a, last[a])] = ticket[AT(a, last[a])] - k
+                append(a, x | (1 << b), y & ~(1 << b))
+             :: IN(x, b) -> append(a, x & ~(1 << b), y | RETURNING(b))
              :: IN(y, b) -> append(a, x, y & ~(1 << b))
              :: else
-             fi
-          :: ticket[AT(a, NOTE_FROM(a))] > 0 ->
-             k = 1 << ticket[AT(a, NOTE_FROM(a))];
-             if
-             :: sentNotes = sentNotes | k
-             :: backNotes = backNotes | k
              fi
 #ifdef READS
           :: reader == N && MAY_READ(a) ->
@@ -395,8 +342,6 @@ active proctype group() {
           :: IN(set, a) -> d_step { poll(); skip }
           :: else
           fi
-       :: sentNotes != absentNotes -> absentNotes = sentNotes
-       :: stage[a] != OPEN && absentNotes -> standing[a] = absentNotes & ~backNotes
        :: crashes < CRASHES && a < CRASHING ->
           if
           :: pick(x, 0, last[a]); pick(y, entryTerm[AT(a, x)], term[a]);

@@ -19,9 +19,7 @@ final class Admission {
       "until a query node or a worker has looked in the store for replaced members";
 
   private final Roster roster;
-
   private final Witness witness;
-  private final AbsenceNotes absences;
   private final Poller.Term term;
 
   /** The members as they were when the witness last agreed, since this process started. */
@@ -32,11 +30,9 @@ final class Admission {
 
   private boolean hasLeapt;
 
-  Admission(Roster roster, Witness witness, AbsenceNotes absences, Poller.Term term) {
-    this.witness = witness;
-    this.absences = absences;
+  Admission(Roster roster, Witness witness, Poller.Term term) {
     this.roster = roster;
-
+    this.witness = witness;
     this.term = term;
   }
 
@@ -80,8 +76,7 @@ final class Admission {
     if (round.lacksNeededDisk() && !allKnowOfForce(round)) {
       return Optional.of("until every member has saved that the group was forced");
     }
-    if ((needsWitness(round) && !consultWitness())
-        || (round.lacksNeededDisk() && !absences.endLost(round))) {
+    if (needsWitness(round) && !consultWitness()) {
       return Optional.of(AWAITS_WITNESS);
     }
     return leaps(round)

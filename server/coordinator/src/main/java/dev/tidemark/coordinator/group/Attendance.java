@@ -18,12 +18,9 @@ import java.util.Set;
  * </ol>
  *
  * <p>The latest entry in a member's log holds for that member, committed or not.
- *
- * @param tickets by member, the number under which its absence may be in the {@link AbsenceNotes}.
- *     It stays absent for as long as it has one.
  */
-public record Attendance(Set<String> absent, Set<String> returning, Map<String, Long> tickets) {
-  public static final Attendance EVERYONE = new Attendance(Set.of(), Set.of(), Map.of());
+public record Attendance(Set<String> absent, Set<String> returning) {
+  public static final Attendance EVERYONE = new Attendance(Set.of(), Set.of());
 
   /**
    * Until a silent member is absent, no other can restart. Once it is, in a group of three, it
@@ -35,7 +32,6 @@ public record Attendance(Set<String> absent, Set<String> returning, Map<String, 
   public Attendance {
     absent = Set.copyOf(absent);
     returning = Set.copyOf(returning);
-    tickets = Map.copyOf(tickets);
   }
 
   public boolean isPresent(String member) {
@@ -46,10 +42,8 @@ public record Attendance(Set<String> absent, Set<String> returning, Map<String, 
    * What the leader should write once this is committed, which is this if nothing has changed.
    *
    * @param missedRounds how many rounds in a row each member has been silent or held
-   * @param nextTickets as {@link AbsenceNotes#review} gives them
    */
-  Attendance next(
-      RollCall round, Map<String, Integer> missedRounds, Map<String, Long> nextTickets) {
+  Attendance next(RollCall round, Map<String, Integer> missedRounds) {
     var present = round.seats().stream().filter(this::isPresent).toList();
     if (present.stream().filter(round::takesPart).count() <= round.seats().size() / 2) {
       return this;
@@ -58,12 +52,11 @@ public record Attendance(Set<String> absent, Set<String> returning, Map<String, 
     var nextReturning = new HashSet<String>();
     for (String seat : round.seats()) {
       if (absent.contains(seat)) {
-        boolean recorded = nextTickets.containsKey(seat);
-        (round.takesPart(seat) && !recorded ? nextReturning : nextAbsent).add(seat);
+        (round.takesPart(seat) ? nextReturning : nextAbsent).add(seat);
       } else if (missedRounds.getOrDefault(seat, 0) >= MISSED_ROUNDS) {
         nextAbsent.add(seat);
       }
     }
-    return new Attendance(nextAbsent, nextReturning, nextTickets);
+    return new Attendance(nextAbsent, nextReturning);
   }
 }

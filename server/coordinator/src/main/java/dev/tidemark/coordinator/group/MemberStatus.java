@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator.group;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -14,7 +13,6 @@ import java.util.Set;
  * @param givenUp the seats whose disks an operator has told it to do without
  * @param forcedAtMs as in {@link Roster#forcedAtMs}
  * @param lostLeader whether it follows a leader whose connection has closed
- * @param tickets the {@link Attendance#tickets} at the end of its log
  */
 public record MemberStatus(
     Member member,
@@ -30,8 +28,7 @@ public record MemberStatus(
     long forcedAtMs,
     List<Member> roster,
     boolean lostLeader,
-    Fitness fitness,
-    Map<String, Long> tickets) {
+    Fitness fitness) {
 
   /** Whether it has passed the gate, so that its log holds all that it ever confirmed. */
   public boolean caughtUp() {

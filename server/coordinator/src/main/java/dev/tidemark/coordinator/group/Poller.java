@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -33,7 +32,6 @@ public final class Poller {
   private final Roster roster;
   private final RejoinGuard gate;
   private final Network network;
-  private final AbsenceNotes absences;
   private final Admission admission;
   private final Supplier<MemberStatus> own;
   private final Map<String, Integer> missedRounds = new HashMap<>();
@@ -50,10 +48,7 @@ public final class Poller {
     this.roster = roster;
     this.gate = gate;
     this.network = network;
-    this.absences =
-        new AbsenceNotes(
-            witness, roster::group, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-    this.admission = new Admission(roster, witness, absences, term);
+    this.admission = new Admission(roster, witness, term);
     this.own = own;
   }
 
@@ -107,9 +102,6 @@ public final class Poller {
     // An answer counts only if both sides agree on who is in the group.
     answers.values().removeIf(s -> !roster.seats(s.member()) || !s.roster().equals(self.roster()));
     var round = new RollCall(self.roster().stream().map(Member::id).toList(), answers);
-    if (!gate.isOpen()) {
-      round = new RollCall(round.seats(), answers, absences.excused(round));
-    }
     latest = round;
     for (String seat : round.seats()) {
       boolean missed = self.leading() && !round.takesPart(seat);
@@ -126,7 +118,7 @@ public final class Poller {
 
   /** What should follow {@code committed}, by the latest rounds. For the thread that runs them. */
   public Attendance review(Attendance committed) {
-    return committed.next(latest, missedRounds, absences.review(committed, latest::takesPart));
+    return committed.next(latest, missedRounds);
   }
 
   /** Whether the member answered the last round, had passed its gate, and was keeping up. */

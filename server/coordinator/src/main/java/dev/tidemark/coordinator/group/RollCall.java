@@ -3,21 +3,15 @@ package dev.tidemark.coordinator.group;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * One round of polls, and what may be concluded from it.
  *
  * @param answers by seat, of the members that answered
- * @param excused the silent seats that the {@link AbsenceNotes} show to be absent
  */
-record RollCall(List<String> seats, Map<String, MemberStatus> answers, Set<String> excused) {
-  RollCall(List<String> seats, Map<String, MemberStatus> answers) {
-    this(seats, answers, Set.of());
-  }
-
+record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
   /**
-   * The seats that must be heard: all but those that are excused, or vouched for as absent.
+   * The seats that must be heard: all but those that are vouched for as absent.
    *
    * <p>Only a member that is caught up can vouch, since two old disks could agree on an absence
    * that has long ended. And those that missed the entry which ended it are out of date. They are
@@ -25,9 +19,7 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers, Set<Strin
    */
   List<String> required() {
     int needed = Math.max(1, seats.size() / 2);
-    return seats.stream()
-        .filter(seat -> !excused.contains(seat) && vouchers(seat) < needed)
-        .toList();
+    return seats.stream().filter(seat -> vouchers(seat) < needed).toList();
   }
 
   private long vouchers(String seat) {

@@ -43,13 +43,8 @@ public final class SeatNotes implements Witness {
   /** The reply may leave out the replacements that {@code notes} supersede. */
   @Override
   public CompletableFuture<List<String>> exchange(long group, List<String> notes) {
-    if (notes.contains(Tenancy.IS_EVICTED)
-        || notes.contains(Tenancy.ADD_ONLY)
-        || notes.contains(Tenancy.FIND_ONLY)) {
+    if (notes.contains(Tenancy.IS_EVICTED)) {
       return store.exchange(group, notes);
-    }
-    if (notes.contains(LIST_ALL)) {
-      return store.exchange(group, List.of());
     }
     List<Member> known = membersIn(notes);
     List<Member> holders = known.stream().filter(each -> !isReplaced(each, known)).toList();

@@ -6,13 +6,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A record, outside the group, of the members that have been replaced. Without it, a replaced
  * member and two disks from before its replacement would look like a whole group, and would go on
- * without what the new member holds. See {@code ReplacementTest}. It also keeps the {@link
- * AbsenceNotes}.
+ * without what the new member holds. See {@code ReplacementTest}.
  */
 public interface Witness {
-  /** Not saved, but sent in place of notes, to have every note listed however long that takes. */
-  String LIST_ALL = "list-all";
-
   /** Adds {@code notes} to those kept for the group, durably, and returns them all. */
   CompletableFuture<List<String>> exchange(long group, List<String> notes);
 
@@ -20,13 +16,7 @@ public interface Witness {
   default CompletableFuture<List<Member>> consult(long group, List<Member> members) {
     List<String> notes =
         members.stream().filter(m -> m.generation() > 0).map(Witness::note).toList();
-    return exchange(group, notes)
-        .thenApply(
-            all ->
-                all.stream()
-                    .filter(note -> !AbsenceNotes.isOne(note))
-                    .map(Witness::parse)
-                    .toList());
+    return exchange(group, notes).thenApply(all -> all.stream().map(Witness::parse).toList());
   }
 
   static String note(Member replacement) {

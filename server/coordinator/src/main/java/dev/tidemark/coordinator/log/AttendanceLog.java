@@ -3,7 +3,6 @@ package dev.tidemark.coordinator.log;
 import dev.tidemark.coordinator.group.Attendance;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -40,15 +39,6 @@ final class AttendanceLog {
     TermIndex last = read(from, found -> latest = found);
     readThrough = last == null ? known : last;
     return latest;
-  }
-
-  /** The tickets of the {@link #latest}. */
-  Map<String, Long> tickets() {
-    try {
-      return latest().tickets();
-    } catch (IOException _) {
-      return Map.of(); // The log moved meanwhile, and the next poll will do.
-    }
   }
 
   /** The members that are absent in the committed log, and that no later entry calls back. */

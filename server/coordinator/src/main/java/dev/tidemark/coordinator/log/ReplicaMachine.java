@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,12 +40,8 @@ final class ReplicaMachine extends BaseStateMachine {
 
   /** What a snapshot has before the replica's state. Format 3 and earlier have no digest. */
   private record Preface(
-      Set<String> absent,
-      Set<String> returning,
-      long digest,
-      boolean inherited,
-      Map<String, Long> tickets) {
-    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE, true, Map.of());
+      Set<String> absent, Set<String> returning, long digest, boolean inherited) {
+    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE, true);
   }
 
   private final Replica replica;
@@ -240,12 +235,7 @@ final class ReplicaMachine extends BaseStateMachine {
 
   private DurableFiles.Writer capture() {
     var preface =
-        new Preface(
-            attendance.absent(),
-            attendance.returning(),
-            digests.latest(),
-            inherited,
-            attendance.tickets());
+        new Preface(attendance.absent(), attendance.returning(), digests.latest(), inherited);
     DurableFiles.Writer state = replica.capture();
     return out -> {
       Format.writePreface(preface, out);
@@ -325,7 +315,7 @@ final class ReplicaMachine extends BaseStateMachine {
               ? Format.unpack(Format.preface(in), Preface.class)
               : Preface.NONE;
       replica.restore(in);
-      attendance = new Attendance(stored.absent(), stored.returning(), stored.tickets());
+      attendance = new Attendance(stored.absent(), stored.returning());
       digests.restore(snapshot.getIndex(), stored.digest());
       inherited = stored.inherited() || stored.digest() == Digests.NONE;
     } catch (IOException e) {

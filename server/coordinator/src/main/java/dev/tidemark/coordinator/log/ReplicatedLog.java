@@ -321,8 +321,7 @@ public final class ReplicatedLog implements Closeable {
         roster.forcedAtMs(),
         members,
         handOver.hasLostLeader(),
-        fitness(),
-        attendance.tickets());
+        fitness());
   }
 
   Fitness fitness() {

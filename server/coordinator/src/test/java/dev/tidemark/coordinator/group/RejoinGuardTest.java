@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.wire.Reach;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +26,7 @@ class RejoinGuardTest {
         0,
         List.of(),
         false,
-        new Fitness(0, 0, Reach.Count.NONE),
-        Map.of());
+        new Fitness(0, 0, Reach.Count.NONE));
   }
 
   @Test

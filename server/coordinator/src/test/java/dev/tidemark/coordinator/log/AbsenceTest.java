@@ -1,14 +1,11 @@
 package dev.tidemark.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.coordinator.group.Attendance;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +59,7 @@ class AbsenceTest {
       group.faults(leader, Set.of(), Set.of());
       TestGroup.until("it leads again", () -> log.electedTerm() > earlier);
 
-      var stale = new Attendance(Set.of(group.others(leader).getFirst()), Set.of(), Map.of());
+      var stale = new Attendance(Set.of(group.others(leader).getFirst()), Set.of());
       assertThat(log.append(stale, earlier).join()).as("logged").isFalse();
     }
   }
@@ -106,67 +103,6 @@ class AbsenceTest {
       assertThat(group.condition("c1")).contains("held", "c3=");
       group.startAll().assertNothingLost();
     }
-  }
-
-  @Test
-  void theOthersRestartTogetherWhileAnAbsenceIsOnRecordAndNotAfter() throws IOException {
-    try (var group = new TestGroup(dir, 3, 5).startAll()) {
-      recordAbsenceOfC3(group);
-      group.write(30, "x".repeat(1_000)); // The ticket passes into a snapshot.
-      group.stopAll();
-      for (String id : group.others("c3")) {
-        group.saveDisk(id);
-        group.start(id);
-      }
-      group.assertNothingLost();
-
-      group.storeAnswers = false;
-      group.start("c3");
-      group.write(1);
-      await().during(Duration.ofSeconds(2)).until(() -> !group.get("c3").log.status().caughtUp());
-      group.storeAnswers = true;
-      group.startAll().assertNothingLost();
-      assertOldDisksWaitForC3(group);
-    }
-  }
-
-  @Test
-  void aRecordOfAnAbsenceEndsIfEveryLogHasLostIt() throws IOException {
-    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
-      recordAbsenceOfC3(group);
-      group.stopAll();
-      for (String id : group.others("c3")) {
-        group.saveDisk(id);
-        group.wipe(id);
-      }
-      group.startAllWithOperator().assertNothingLost();
-      assertOldDisksWaitForC3(group);
-    }
-  }
-
-  /** The leader would give the ticket by itself, but only after a long wait. */
-  private static void recordAbsenceOfC3(TestGroup group) throws IOException {
-    group.stop("c3");
-    group.awaitAbsent("c3");
-    var ticketed = new Attendance(Set.of("c3"), Set.of(), Map.of("c3", 7L));
-    TestGroup.until(
-        "it has a ticket",
-        () -> {
-          ReplicatedLog log = group.get(group.leader()).log;
-          return log.append(ticketed, log.electedTerm()).exceptionally(_ -> false).join();
-        });
-    TestGroup.until("it is on record", () -> !group.notes.isEmpty());
-  }
-
-  private static void assertOldDisksWaitForC3(TestGroup group) throws IOException {
-    group.stopAll();
-    for (String id : group.others("c3")) {
-      group.rollBack(id);
-      group.start(id);
-    }
-    group.assertNobodyLeads();
-    assertThat(group.condition("c1")).contains("held", "c3=");
-    group.startAll().assertNothingLost();
   }
 
   /** The member that is cut off would go on vouching, and an old disk would believe it. */

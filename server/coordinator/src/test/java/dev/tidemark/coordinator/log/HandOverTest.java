@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -111,8 +110,7 @@ class HandOverTest {
         0,
         five,
         lostLeader,
-        new Fitness(0, 0, Reach.Count.NONE),
-        Map.of());
+        new Fitness(0, 0, Reach.Count.NONE));
   }
 
   @Test

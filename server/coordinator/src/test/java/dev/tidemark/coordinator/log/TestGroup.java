@@ -10,8 +10,6 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Replacement;
 import dev.tidemark.coordinator.group.Roster;
-import dev.tidemark.coordinator.group.Witness;
-import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.Handlers;
@@ -103,7 +101,7 @@ final class TestGroup implements AutoCloseable {
   private final Map<String, String> sockets = new ConcurrentHashMap<>();
 
   /** The store, as a node would read it for a coordinator. */
-  final Set<String> notes = ConcurrentHashMap.newKeySet();
+  private final Set<String> notes = ConcurrentHashMap.newKeySet();
 
   volatile boolean storeAnswers = true;
 
@@ -175,12 +173,7 @@ final class TestGroup implements AutoCloseable {
     if (!storeAnswers) {
       return CompletableFuture.failedFuture(new IOException("the store is down"));
     }
-    if (more.contains(Tenancy.FIND_ONLY)) {
-      return CompletableFuture.completedFuture(more.stream().filter(notes::contains).toList());
-    }
-    more.stream()
-        .filter(note -> !Set.of(Tenancy.ADD_ONLY, Witness.LIST_ALL).contains(note))
-        .forEach(notes::add);
+    notes.addAll(more);
     return CompletableFuture.completedFuture(List.copyOf(notes));
   }
 
