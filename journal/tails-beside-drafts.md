@@ -27,7 +27,7 @@ A tail for each draft would have met every rule of drafts: lifting the trail off
 
 `GroupCommit`, the workers' remembered rules, the news that kept those fresh, and the probe for a busy worker are gone. A write whose exact size decides whether it fits is uploaded like a large one. We thought of having the node build it, only to weigh it. But a copy holds an entry's lines beside what it builds, so a batch of deletes would still need several times the room that it does as a seal, on the very nodes that have none.
 
-Workers still put their small outputs for drafts in the log. Without that, a publish would hold writers back for an upload, and could not finish while the store is down.
+Workers still put their small outputs for drafts in the log. Without that, a publish would hold writers back for an upload each time.
 
 ## What went wrong
 

@@ -72,7 +72,7 @@ class LayersAgainstModelTest {
                     tail,
                     List.of(parts),
                     512 << 10,
-                    TailParts.Joins.values()[random.nextInt(3)])
+                    List.of(TailParts.Joins.values()).get(random.nextInt(3)))
                 .build(shelf.engine, all, tail, shelf::keep);
         List<Piece> pieces = Stream.concat(shelf.pieces.stream(), parts.pieces().stream()).toList();
         slice = shelf.engine.slice(shelf.spec(), all, pieces, shelf::open, slice, shelf::keep);
