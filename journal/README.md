@@ -82,6 +82,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The seal's path: hedged uploads, delivery to nodes, parallel builds](seal-path.md) †: where a seal's time goes. See [The path of a bulk seal](the-path-of-a-bulk-seal.md).
 - [The path of a bulk seal](the-path-of-a-bulk-seal.md): the roofline, and what each overlap gained.
 - [Tracing every seal](tracing-a-seal.md): a critical path without comparing clocks.
+- [Patches in layers over a column](column-layers.md): new values without ordinals, and what searches pay for them.
 - [Storing a patch at its own size](pruning-patches.md): patch segments, why their steps cannot be collapsed without the row, and their bytes.
 - [Patches and revisions](patches-and-revisions.md) †: edits that need no read. See [Pinned versions go to the disk](pins-on-disk.md), and the next two.
 - [Forgetting a revision in two steps](forgetting-a-revision.md): a live row keeps its revision, and no compaction changes an answer.
