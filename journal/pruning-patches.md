@@ -55,6 +55,19 @@ A worker's cache keeps a file for 30 s, and these feeds were fast. A slow one re
 
 A patch segment says what its layers can take, and a waiting one is given twice that. In a tail, a column patch is charged like any line of its length, until a copy has built it. A quota counts its stored bytes. An upsert may make a row, so it is charged and settled like a patch of text.
 
+## On full nodes
+
+`prices` ran with its real mix on three nodes of about 207 MiB that began 85% full, with 120 collections and 100 searches a second. Three such clusters shared 32 cores, and used about 24. The JVMs were cold, and a time limit ended each run before its report. So these are the writes saved in the first 41 s, in three runs each, with no verdict on freshness or answers.
+
+| share of writes saved | 600 a second | 1,500 | 1,500, with a keener price |
+| --- | --- | --- | --- |
+| patch segments | 69%, 100%, 100% | 26%, 35%, 33% | 31%, 33%, 43% |
+| and joining tiny ones, with a limit on a fold's price | 100%, 100%, 100% | 27%, 36%, 33% | 30%, 29%, 43% |
+
+At 600 the second line rewrote 246 to 442 MB of rows in place of 560 to 682, for three times the jobs on patches. Some writes still needed a retry in two of its runs. The keener price raised what a rewrite may cost one step of the ledger earlier. It was not kept, and is in `9617309a`.
+
+At 1,500 the cluster still collapses, but no longer from dead rows or patched ones. The segments of rows stayed at 82 to 86% of a node. Fresh segments took about 4%, tails 2 to 3%, patch segments 2% and layers 1%. Within that, the overhead of objects grew from 4.5% to 8%: tails are flushed at some fifteen writes, and a small object is charged up to six times its length. Once a write is refused, any waste is worth a rewrite, and the workers rewrote about a gigabyte of rows for 20,000 writes. I believe that this keeps them from the small jobs that would free the room, and did not test it.
+
 ## Counting ignored lines
 
 Workers could count exactly, but only when they prune, which may be never. So copies count as they open a version, and the planner takes the highest count of each shard. A tail drops a line that a whole row replaces before it is built, and that line is not counted.
