@@ -4,7 +4,7 @@
 
 A worker built each segment on its heap, and allowed sixteen bytes for each of its bytes. So 4 GiB made segments of 128 MiB, one at a time. To look ids up, a job fetched every other segment of its shards whole, and an index rebuild fetched every field.
 
-**Every figure here is from a machine with three to ten runnable threads for each core.** Wall times say little, and CPU times are high. One run at full size on another machine had not finished its import when it was stopped after 510 s. That host withheld 2,800 CPU-seconds beside the 4,000 that were used.
+**All but one run were on a machine with three to ten runnable threads for each core.** Wall times say little, and CPU times are high. One run at full size on another machine had not finished its import when it was stopped after 510 s. That host withheld 2,800 CPU-seconds beside the 4,000 that were used.
 
 ## What was built
 
@@ -50,9 +50,11 @@ The overlap and the parallel columns were not measured alone, since no core was 
 
 The 0.58 probably includes summaries, which still read one segment whole.
 
+The four shards ran again with bundles, at one or two runnable threads for each core. They compacted at **45 MB/s**, with 0.78 bytes read for each, as some were in the cache. The rebuild took 36 s and read 0.41. During the compaction and the rebuild, freshness p99 was 59 and 88 ms, and searches' 21 and 14. During the import they were **1,368** and **118**.
+
 ## The roofline
 
-The link allows 1.1 GB/s for one object, and a node loads two replacements at a time, so neither is the limit. The worker's CPU is. It compacted 16 MB for each CPU-second, of which the engine's 4.2 µs for a row are about a third. So 100 MB/s needs six such cores, and 400 MB/s needs 25. A heap of 4 GiB builds two full segments at once, and a quarter of a build is on one thread: walking the ids, and sizing rows for patches. That allows 100 to 200 MB/s on idle cores, which is reasoned and was not seen. Next would be to size rows beside the build, and to profile the two thirds outside the engine.
+The link allows 1.1 GB/s for one object, and a node loads two replacements at a time, so neither is the limit. The worker's CPU is. It compacted 16 MB for each CPU-second, of which the engine's 4.2 µs for a row are about a third. So 100 MB/s needs six such cores, and 400 MB/s needs 25. A heap of 4 GiB builds two full segments at once, and a quarter of a build is on one thread: walking the ids, and sizing rows for patches. The guess was that this allows 100 to 200 MB/s. The calmer run kept only 2.5 cores busy, so the target is missed for want of parallel work, and not only of idle cores. Next would be to weigh a job by its opened inputs, so that more run at once, to size rows beside the build, and to profile the two thirds outside the engine.
 
 ## What failed
 
