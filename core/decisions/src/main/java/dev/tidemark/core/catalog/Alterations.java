@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,6 +48,16 @@ public final class Alterations {
         .flatMap(change -> change.alterations().stream())
         .map(Alteration::segment)
         .collect(Collectors.toSet());
+  }
+
+  /** The same seal, for segments that have other ids. */
+  public static Change.Seal renamed(Change.Seal seal, UnaryOperator<Long> id) {
+    return new Change.Seal(
+        seal.segments(),
+        seal.remove().stream().map(id).toList(),
+        seal.reindex().stream()
+            .map(it -> new Reindex(id.apply(it.segment()), it.add(), it.remove()))
+            .toList());
   }
 
   /** Why the seal cannot be saved now, if it cannot. */

@@ -139,6 +139,10 @@ public sealed interface CatalogRecord {
       sources = Objects.requireNonNullElse(sources, Map.of());
       writes = Objects.requireNonNullElse(writes, List.of()); // Format 1 has none.
     }
+
+    public Saved with(Change other) {
+      return new Saved(collection, other, keys, digest, writes, sources, external);
+    }
   }
 
   /** A record about a collection's {@link Tail} alone. */

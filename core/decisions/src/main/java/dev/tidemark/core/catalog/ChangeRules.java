@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
@@ -81,14 +82,29 @@ public final class ChangeRules {
       case Change.Swap swap -> checkSwap(state, swap);
       case Change.Fold fold -> checkFold(state, fold);
       case Change.Flush flush -> checkFlush(state, flush);
-      case Change.Withdraw(long seal) -> {
-        if (!state.spec().opaque()) {
-          throw bad("only a seal of an opaque collection can be withdrawn");
-        }
-        if (Withdrawal.of(state, seal).isEmpty()) {
-          throw conflict("seal " + seal + " is not waiting to be served");
-        }
-      }
+      case Change.Withdraw(long seal) -> checkWithdraw(catalog, state, seal);
+    }
+  }
+
+  private static void checkWithdraw(Catalog catalog, CollectionState state, long seal) {
+    if (!state.spec().opaque()) {
+      throw bad("only a seal of an opaque collection can be withdrawn");
+    }
+    Withdrawal withdrawal =
+        Withdrawal.of(state, seal)
+            .orElseThrow(() -> conflict("seal " + seal + " is not waiting to be served"));
+    Optional<Long> later = withdrawal.builtOnBy(state);
+    if (later.isPresent()) {
+      throw conflict(
+          "withdraw seal %d first, since it names a segment that seal %d adds or reindexes"
+              .formatted(later.get(), seal));
+    }
+    if (state.draft() != null
+        && withdrawal.lacksAlterationsOf(
+            catalog.collection(DraftName.owner(state.spec().name())).orElseThrow())) {
+      throw conflict(
+          "this draft never had what seal %d removes or replaces; withdraw that seal from the collection, and make the draft again"
+              .formatted(seal));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +45,35 @@ public record Withdrawal(Waiting.Seal from, long number) {
   public List<StoredObject> objects() {
     Set<StoredObject> kept = Set.copyOf(rest().objects());
     return from.objects().stream().filter(it -> !kept.contains(it)).toList();
+  }
+
+  /**
+   * The newest seal that alters a segment which this one adds or reindexes. It was built for what
+   * this one leaves, and without that would serve rows twice or not at all.
+   */
+  public Optional<Long> builtOnBy(CollectionState state) {
+    Set<Long> undone = segmentsOf(from);
+    undone.removeAll(segmentsOf(rest()));
+    return state.waiting().reversed().stream()
+        .filter(later -> later.number() > from.number())
+        .filter(later -> later.alterations().stream().anyMatch(it -> undone.contains(it.segment())))
+        .map(Waiting::number)
+        .findFirst();
+  }
+
+  private static Set<Long> segmentsOf(Waiting.Seal seal) {
+    var ids = new HashSet<Long>();
+    seal.segments().forEach(it -> ids.add(it.id()));
+    seal.alterations().forEach(it -> ids.add(it.segment()));
+    return ids;
+  }
+
+  /** Whether it is a draft's copy of a collection's seal, made with that one's alterations done. */
+  public boolean lacksAlterationsOf(CollectionState collection) {
+    return from.opensEdition()
+        && objects().stream()
+            .flatMap(object -> of(collection, object).stream())
+            .anyMatch(original -> !original.from().alterations().isEmpty());
   }
 
   /** It stays even if it is empty, since queries wait for its number. */

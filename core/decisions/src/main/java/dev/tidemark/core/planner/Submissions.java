@@ -81,9 +81,8 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
       refuse(runtime, PushBack.waiting(runtime));
     }
     superseded.forEach(runtime.losses()::discard);
-    // One that names segments has seen what the draft carries, as a compaction has.
-    if (call.change() instanceof Change.Seal seal && !seal.alters()) {
-      trails.writing(runtime);
+    if (call.change() instanceof Change.Seal seal) {
+      saved = saved.with(trails.sealing(runtime, seal));
     }
     runtime.save(saved);
     trails.saved(runtime, state, call, saved.sources());

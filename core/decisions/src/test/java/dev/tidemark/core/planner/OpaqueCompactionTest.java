@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An own engine lets the rows of a segment with a higher change hide those of a lower one. */
 class OpaqueCompactionTest {
@@ -199,6 +200,76 @@ class OpaqueCompactionTest {
     assertThat(served(SHOP)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3})
+  void aSealIsWithdrawnOnlyAfterThoseThatBuildOnIt(long reindexedOrAdded) {
+    seal(SHOP, Map.of(0, 1, 1, 1));
+    stopLoading();
+    List<Reindex> marks = List.of(adding(2, index("marks", 1_000)));
+    long first = submit(SHOP, new Change.Seal(segments(SHOP, Map.of(4, 2)), List.of(1L), marks));
+    long second = submit(SHOP, replacing(SHOP, reindexedOrAdded, Map.of(5, 3)));
+    seal(SHOP, Map.of(2, 4));
+
+    assertThatThrownBy(() -> submit(new Change.Withdraw(first)))
+        .hasMessageContaining("withdraw seal " + second);
+    submit(new Change.Withdraw(second));
+    submit(new Change.Withdraw(first));
+    assertThat(shownBy(saved(SHOP))).isEqualTo(Map.of(0, 1, 1, 1, 2, 4));
+  }
+
+  @Test
+  void aCopyThatHasBuiltOnASealMissesItsWithdrawal() {
+    seal(SHOP, Map.of(0, 1));
+    makeFollowingCopy();
+    stopLoading();
+    long first = submit(SHOP, replacing(SHOP, 1, Map.of(1, 2)));
+    submit(DRAFT, replacing(DRAFT, saved(DRAFT).getLast().id(), Map.of(2, 3)));
+    submit(new Change.Withdraw(first));
+    assertThat(rig.state(DRAFT).trail().orElseThrow().missed()).contains("withdrawal");
+  }
+
+  @Test
+  void aCopyThatNeverHadWhatASealRemovesCannotWithdrawIt() {
+    seal(SHOP, Map.of(0, 1));
+    stopLoading();
+    long bad = submit(SHOP, replacing(SHOP, 1, Map.of(0, 2)));
+    makeFollowingCopy();
+    assertThatThrownBy(() -> submit(DRAFT, new Change.Withdraw(bad)))
+        .hasMessageContaining("make the draft again");
+  }
+
+  @Test
+  void aDraftThatReplacesItsOwnSegmentKeepsTheCollectionsLaterWritesOnTop() {
+    makeFollowingDraft(false);
+    seal(DRAFT, Map.of(0, 1, 4, 1));
+    seal(SHOP, Map.of(0, 99));
+    rig.pass(3_000);
+    assertThat(shownBy(served(DRAFT))).isEqualTo(Map.of(0, 99, 4, 1));
+
+    submit(DRAFT, replacing(DRAFT, served(DRAFT).getFirst().id(), Map.of(0, 2, 1, 2)));
+    rig.pass(3_000);
+    assertThat(shownBy(served(DRAFT))).isEqualTo(Map.of(0, 99, 1, 2));
+  }
+
+  @Test
+  void aDraftsSealIsWithdrawnWholeWhateverIsWrittenMeanwhile() {
+    makeFollowingDraft(false);
+    seal(DRAFT, Map.of(0, 1));
+    FakeNode node = stopLoading();
+    long bad = submit(DRAFT, replacing(DRAFT, served(DRAFT).getFirst().id(), Map.of(0, 2)));
+    seal(SHOP, Map.of(1, 3));
+    rig.pass(3_000);
+    seal(DRAFT, Map.of(2, 4));
+
+    submit(DRAFT, new Change.Withdraw(bad));
+    finishLoading(node);
+    assertThat(shownBy(served(DRAFT))).isEqualTo(Map.of(0, 1, 1, 3, 2, 4));
+  }
+
+  private Change replacing(String name, long segment, Map<Integer, Integer> rows) {
+    return new Change.Seal(segments(name, rows), List.of(segment), List.of());
+  }
+
   private Index index(String name, long bytes) {
     StoredObject object = rig.content(SHOP, ShardSet.of(0), 1, bytes).rows();
     return new Index(name, new IndexSettings.Opaque(Map.of()), object);
@@ -217,8 +288,14 @@ class OpaqueCompactionTest {
   }
 
   private void submit(Change change) {
-    rig.call(Call.Submit.of(rig.state(SHOP).spec(), List.of(), change, true));
+    submit(SHOP, change);
+  }
+
+  private long submit(String name, Change change) {
+    Call.Saved saved =
+        rig.call(Call.Submit.of(rig.state(name).newestSpec(), List.of(), change, true));
     rig.pass(200);
+    return saved.change();
   }
 
   private void finishLoading(FakeNode node) {
@@ -228,7 +305,11 @@ class OpaqueCompactionTest {
   }
 
   private void makeFollowingCopy() {
-    var create = new Call.CreateDraft(SHOP, DRAFT, null, true, true);
+    makeFollowingDraft(true);
+  }
+
+  private void makeFollowingDraft(boolean fromCurrent) {
+    var create = new Call.CreateDraft(SHOP, DRAFT, null, fromCurrent, true);
     rig.offer(new Call.Guarded<>(create, "key", rig.log.token()), _ -> {}, _ -> {});
     rig.pass(1_000);
   }

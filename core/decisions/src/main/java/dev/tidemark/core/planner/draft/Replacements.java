@@ -10,7 +10,6 @@ import dev.tidemark.core.catalog.Withdrawal;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.Reindex;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
@@ -99,7 +98,7 @@ record Replacements(CollectionState collection, CollectionState draft) {
     return objects.stream()
         .findFirst()
         .flatMap(any -> Withdrawal.of(draft, any))
-        .filter(twin -> twin.objects().equals(objects))
+        .filter(twin -> twin.objects().equals(objects) && twin.builtOnBy(draft).isEmpty())
         .filter(twin -> twin.from().alterations().size() == withdrawal.from().alterations().size())
         .map(twin -> new Change.Withdraw(twin.number()));
   }
@@ -114,13 +113,7 @@ record Replacements(CollectionState collection, CollectionState draft) {
     Version named = new Alterations(collection).sealed();
     UnaryOperator<Long> twin =
         id -> ids.getOrDefault(named.piece(id).orElseThrow().content(), NO_TWIN);
-    var own =
-        new Change.Seal(
-            seal.segments(),
-            seal.remove().stream().map(twin).toList(),
-            seal.reindex().stream()
-                .map(it -> new Reindex(twin.apply(it.segment()), it.add(), it.remove()))
-                .toList());
+    Change.Seal own = Alterations.renamed(seal, twin);
     return rules.obstacleTo(own).isEmpty() && draft.waiting().size() < Draft.MAX_WAITING
         ? Optional.of(own)
         : Optional.empty();

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.draft;
 
+import dev.tidemark.core.catalog.Alterations;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
@@ -18,6 +19,7 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.TidemarkException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -74,6 +76,25 @@ public final class Trails {
       publishing.remove(runtime);
       lift(runtime);
     }
+  }
+
+  /**
+   * As {@link #writing}, and gives the seal with the ids that the segments it names then have. One
+   * that names a carried segment cannot go beneath that, and stays on top as a compaction does.
+   */
+  public Change.Seal sealing(CollectionRuntime runtime, Change.Seal seal) {
+    List<Long> own =
+        runtime.state().trail().map(Trail::overlay).stream()
+            .flatMap(overlay -> overlay.beneath().pieces().stream())
+            .map(Piece::id)
+            .toList();
+    if (!own.containsAll(Alterations.namedBy(seal))) {
+      return seal;
+    }
+    writing(runtime);
+    Waiting.Seal lifted = runtime.state().opening();
+    return Alterations.renamed(
+        seal, id -> Objects.requireNonNull(lifted).segments().get(own.indexOf(id)).id());
   }
 
   /**
@@ -310,7 +331,10 @@ public final class Trails {
     }
     if ((trail.isBehind() && !discards) || tombstones) {
       boolean early = its == null && draft.changed() && runtime.replicas().untouchedMs() < QUIET_MS;
-      if (overlay == null && (early || runtime.jobs().conversions().oldest().isPresent())) {
+      // Once lifted, the draft would lack what a seal removes, and could not withdraw that whole.
+      boolean altering = !Alterations.waitingIn(state).isEmpty();
+      if (overlay == null
+          && (early || altering || runtime.jobs().conversions().oldest().isPresent())) {
         return false;
       }
       if (!tombstones && gathers(runtime)) {
