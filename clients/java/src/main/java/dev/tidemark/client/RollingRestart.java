@@ -104,7 +104,7 @@ public final class RollingRestart {
     while (!left.isEmpty()) {
       List<Server> step = nextStep(left, all);
       progress.accept("Restarting " + names(step) + ".");
-      restart(step, release);
+      restart(step, before, release);
       left.removeAll(step);
       done.addAll(step);
     }
@@ -207,9 +207,13 @@ public final class RollingRestart {
     return nodes.stream().filter(node -> safe.contains(node.name())).toList();
   }
 
-  private void restart(List<Server> step, @Nullable String release)
+  private void restart(List<Server> step, Map<String, Member> before, @Nullable String release)
       throws IOException, InterruptedException {
-    Map<String, Member> before = processes();
+    // One that is silent just now keeps the incarnation last seen, or it would pass for a new one
+    // when it wakes.
+    processes().values().stream()
+        .filter(each -> each.incarnation() != null)
+        .forEach(each -> before.put(each.id(), each));
     callRestarter(step);
     var away = new ArrayList<>(step);
     await(
