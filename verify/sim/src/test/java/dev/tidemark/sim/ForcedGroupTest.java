@@ -3,11 +3,13 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Breaks;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -66,6 +69,32 @@ class ForcedGroupTest {
       assertThat(search(sim, node, lost).refusal)
           .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
     }
+  }
+
+  @Test
+  @KnownBug(id = "LOG-33", fails = "a new change's number")
+  void aGroupWhoseDisksAreAllOldUsesNoNumberTwice() {
+    var sim = new Simulation(new Dice(1), PlannerSettings.DEFAULTS);
+    sim.addNode(1_000 * MB);
+    sim.addWorker();
+    sim.clock.run(300);
+    sim.call(new Call.Create(Client.spec(SHOP, 4, 1), 0));
+    CatalogImage old = sim.log.catalog.image();
+    write(sim, new HashMap<>());
+    write(sim, new HashMap<>());
+    long lost = write(sim, new HashMap<>());
+
+    sim.nodes.forEach(SimProcess::crash);
+    sim.coordinators.forEach(SimProcess::crash);
+    sim.clock.run(1_000);
+    sim.restored = true;
+    sim.log.catalog = new Catalog(old);
+    sim.coordinators.forEach(SimProcess::start);
+    sim.clock.run(10_000);
+
+    assertThat(sim.state(SHOP).counters().change() + 1)
+        .as("a new change's number")
+        .isGreaterThan(lost);
   }
 
   /** Saves a few batches, which may not be served yet, and returns the last one's change. */

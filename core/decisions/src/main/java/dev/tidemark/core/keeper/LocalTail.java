@@ -105,6 +105,8 @@ final class LocalTail<S> {
 
   /** To be called with each assignment, once its slices are known. */
   void assigned(CollectionSpec spec, Served now) {
+    // A length is announced only once it is committed, so no later leader has a shorter one.
+    boolean wentBack = inNewSession && now.length() < served;
     if (inNewSession) {
       // The last leader may have promoted a length and never have said so. No length passes an
       // entry that was replaced until there is another base.
@@ -112,13 +114,13 @@ final class LocalTail<S> {
       discardUnserved();
     }
     base = now.base();
-    if (spec.hasLost(entries.received()) || spec.hasLost(served)) {
+    if (wentBack || spec.hasLost(entries.received()) || spec.hasLost(served)) {
       release(); // The catalog has gone on from before these entries, and without them.
     } else if (snapshots.assigned().isEmpty() && feed == NO_FEED) {
       entries.clear();
     }
     served = Math.max(served, now.length());
-    if (served > 0 || entries.received() > 0) {
+    if (wentBack || served > 0 || entries.received() > 0) {
       wake();
     }
   }

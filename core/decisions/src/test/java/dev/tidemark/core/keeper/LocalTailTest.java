@@ -50,6 +50,15 @@ class LocalTailTest {
   }
 
   @Test
+  void itDiscardsWhatAnOlderCatalogNeverServed() {
+    assign(BASE, LONGER);
+    node.openSession(new Session(2, 1));
+    assign(BASE, new Served(1, 1, 1, 0));
+
+    assertThat(holdsTheEntry()).isFalse();
+  }
+
+  @Test
   void itDiscardsWhatMayHaveBecomeASeal() {
     node.openSession(new Session(2, 1));
     assign(Script.version(2, "a", "b"), new Served(2, 3, 3, 3));
