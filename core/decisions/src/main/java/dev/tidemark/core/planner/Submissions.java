@@ -83,6 +83,8 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
     superseded.forEach(runtime.losses()::discard);
     if (call.change() instanceof Change.Seal seal) {
       saved = saved.with(trails.sealing(runtime, seal));
+    } else if (call.change() instanceof Change.Withdraw(long seal)) {
+      trails.withdrawing(runtime, seal);
     }
     runtime.save(saved);
     trails.saved(runtime, state, call, saved.sources());

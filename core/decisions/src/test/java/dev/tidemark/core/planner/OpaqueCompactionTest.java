@@ -252,6 +252,20 @@ class OpaqueCompactionTest {
   }
 
   @Test
+  void soDoesOneThatWithdrawsItsOwnSealAndSendsAnother() {
+    makeFollowingDraft(false);
+    FakeNode node = stopLoading();
+    long bad = submit(DRAFT, new Change.Seal(segments(DRAFT, Map.of(0, 1, 4, 1))));
+    seal(SHOP, Map.of(0, 99));
+    rig.pass(3_000);
+
+    submit(DRAFT, new Change.Withdraw(bad));
+    submit(DRAFT, new Change.Seal(segments(DRAFT, Map.of(0, 2, 1, 2))));
+    finishLoading(node);
+    assertThat(shownBy(served(DRAFT))).isEqualTo(Map.of(0, 99, 1, 2));
+  }
+
+  @Test
   void aDraftsSealIsWithdrawnWholeWhateverIsWrittenMeanwhile() {
     makeFollowingDraft(false);
     seal(DRAFT, Map.of(0, 1));

@@ -97,6 +97,14 @@ public final class Trails {
         seal, id -> Objects.requireNonNull(lifted).segments().get(own.indexOf(id)).id());
   }
 
+  /** As {@link #writing}, unless the seal that is to be withdrawn is a carried one. */
+  public void withdrawing(CollectionRuntime runtime, long seal) {
+    Optional<Trail.Overlay> overlay = runtime.state().trail().map(Trail::overlay);
+    if (overlay.filter(it -> seal <= it.beneath().through()).isPresent()) {
+      writing(runtime);
+    }
+  }
+
   /**
    * To be called before a change is checked. A write whose worker had not heard that a draft needs
    * its deletes is built again.
