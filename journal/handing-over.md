@@ -42,4 +42,15 @@ A rehearsed heir still loads 580 classes as it takes over, most of them lambdas 
 
 ## Figures
 
-With a load average of 100 to 230, stops cost 0.32 to 1.08 s, kills 0.42 to 0.71 s, and pauses 1.3 to 1.9 s.
+**The targets are met at light load, and missed under `prices`.** These runs had a quiet machine of 32 cores. The first row is the longest gap between saves, which is 0.2 s at rest, and the others are the slowest save in one run. Those had 24 nodes and 1,200 collections, but a quarter of the rows, nodes loaded to 22%, and only 50 s of warm-up.
+
+| | stopped | killed | paused for 5 s or more |
+| --- | --- | --- | --- |
+| target | 0.5 s | 1.5 s | 2 s |
+| 4 collections, 20 writes a second | 0.26 to 0.28 s | | 1.3 s |
+| `prices`, 1,500 a second | 1.4 s | 0.77 s | |
+| `prices`, 5,000 a second | 3.4 s | 2.5 s | 14.5 s |
+
+None of the misses is traced. In the last, no planner started until the pause had ended, and 2,318 searches went unanswered. The member that had been killed 20 s before may still have been replaying its log. That run also had 48,992 attempts refused as `overloaded`. The planner's queue takes 4,096 writes, which is fewer than wait for it after one second.
+
+At light load on a machine with a load average of 100 to 230, stops cost 0.32 to 1.08 s, kills 0.42 to 0.71 s, and pauses 1.3 to 1.9 s.

@@ -26,3 +26,18 @@ The Java client sent a write to a second node after 1 s of silence, which dates 
 | Evictions on Kubernetes | A budget counts pods and knows no zones. The script that evicts stays, for a cluster with no leader to ask. |
 
 Nothing is reserved, so two restarts at once, or a restart during a machine's drain, can stop too much.
+
+## Figures
+
+**The target of 0.01% unanswered is missed at box size.** With 3 nodes and a light load, a restart by hand lost no search, not even behind a load balancer that never retries, and saves paused for 0.53 s. This ran once on a quiet machine of 32 cores:
+
+```sh
+tidemark bench prices --writes 1500 --warmup 50 --seconds 245 --set searches.collection_skew=1.3 \
+  --set cluster.zones=3 --set cluster.workers=4 --set cluster.fill=0.2 \
+  --set data.min_rows_per_shard=10 --set data.max_rows_per_shard=40 \
+  --fault stop:leader@8+1 --fault kill:leader@28+1 --fault stop:all@48
+```
+
+The 31 processes restarted in 133 s, with one step for each zone. Of the run's 735,139 searches, 8,037 or 1.1% went unanswered, and the slowest save took 5.4 s. A second with such losses came 17 s after the first zone was told to stop. We believe that eight JVMs which compile at once took the cores of the nodes that were left, since each node counts the shared machine's cores as its own. The host also took up to 23% of the CPU. Neither is traced.
+
+**Two of 947,477 checked answers had a wrong `total`.** We did not keep which, and do not know whether the cluster or the checker is at fault.
