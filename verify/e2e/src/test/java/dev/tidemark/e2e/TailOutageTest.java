@@ -139,7 +139,8 @@ class TailOutageTest {
       }
       assertThat(reply.json().at("/error/retryable").asBoolean()).as(reply.body()).isTrue();
 
-      assertThat(bytesInLog(cluster)).as(reply.body()).isBetween(BOUND / 2, BOUND);
+      double least = BOUND / (drafted ? 3 : 2); // A draft's copy counts too.
+      assertThat(bytesInLog(cluster)).as(reply.body()).isBetween(least, BOUND);
 
       cluster.processes(Role.WORKER).forEach(worker -> worker.setFaults(FaultPlan.NONE));
       Eventually.holds(

@@ -86,6 +86,11 @@ public final class Flushes {
 
   private long flowingUntil;
 
+  /** The entries of the last flush, and about how many bytes of lines its worker found to fit. */
+  private List<TailEntry> offered = List.of();
+
+  private long fittingBytes = Tail.JOB_BYTES;
+
   public Flushes(
       PlannerState planner,
       ReplicaSet collection,
@@ -119,6 +124,7 @@ public final class Flushes {
     if (flushed != state.current().tail().flushed()) {
       flushed = state.current().tail().flushed();
       flowingUntil = collection.now() + Timing.STALL_MS;
+      learnWhatFits();
     }
     if (state.tail().entries().isEmpty()
         && state.checkpoints().isEmpty()
@@ -133,13 +139,23 @@ public final class Flushes {
       List<TailEntry> due = dueEntries();
       if (!due.isEmpty()) {
         BuildRules rules = compaction.rules();
-        jobs.add(
-            new Job.Flush(rules, TailEntry.firstOf(due, maxBytes(rules.maxSegmentBytes())), null));
+        long bytes = Math.min(fittingBytes, maxBytes(rules.maxSegmentBytes()));
+        jobs.add(new Job.Flush(rules, TailEntry.firstOf(due, bytes), null));
       } else if (matters() && newestAt - oldestAt < LONGEST_PAUSE_MS) {
         collection.wakeAtNextTick(); // A longer pause is found by the planner's round.
       }
     }
     return jobs;
+  }
+
+  /** A worker builds all that it is offered before it takes fewer, so the rest is wasted work. */
+  private void learnWhatFits() {
+    int taken = TailEntries.countThrough(offered, flushed);
+    fittingBytes =
+        taken > 0 && taken < offered.size()
+            ? TailEntries.of(offered.subList(0, taken)).heapBytes()
+            : Math.min(Tail.JOB_BYTES, fittingBytes + fittingBytes / 4);
+    offered = List.of();
   }
 
   private static boolean runs(List<Job> running, boolean ofCut) {
@@ -282,6 +298,7 @@ public final class Flushes {
 
   void started(Job job) {
     if (job instanceof Job.Flush flush && flush.cut() == null) {
+      offered = flush.entries();
       wanted = collection.state().tail().length();
       oldestAt = collection.waitingEntries() == 0 ? NONE : collection.now();
     }
