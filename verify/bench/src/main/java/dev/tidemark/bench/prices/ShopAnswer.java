@@ -29,7 +29,10 @@ record ShopAnswer(
     List<Listing> hits,
     List<FacetCount> categories,
     boolean loosened) {
-  /** A query loosens only if fewer rows than this have all its words. */
+  /**
+   * A query loosens only if fewer rows than this have all its words, or its filters leave none of
+   * those.
+   */
   private static final int ENOUGH_ROWS = 10;
 
   /**
@@ -102,7 +105,7 @@ record ShopAnswer(
   void checkAgainst(Stream<Listing> everyRow) {
     List<Listing> withWords = everyRow.filter(hasWords()).toList();
     List<Listing> matches = withWords.stream().filter(row -> search.admits(row, dataset)).toList();
-    if (loosened && withWords.size() >= ENOUGH_ROWS) {
+    if (loosened && withWords.size() >= ENOUGH_ROWS && !matches.isEmpty()) {
       throw new Violation(Breach.TOTAL, "loosened, though " + withWords.size() + " rows match");
     }
     if (loosened ? total < matches.size() : total != matches.size()) {
