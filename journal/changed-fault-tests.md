@@ -685,3 +685,43 @@ It also checked that the simulator's wait for a flush rose from 2 to 11 minutes 
 Chaos reported a wrong sum for an own engine's collection of one shard. Its `Pipeline` had rewritten one row in two segments of one seal, which have no order, and the sum was off by just the difference between those two rows. Only a seal's first segment of a shard now rewrites a row.
 
 `OldCopyTest`'s check of numbers counted as skipped in a run that met [LOG-32](bugs/LOG-32.md), until that was fixed.
+
+### The changes after 73865367
+
+A model that wrote none of them compared the existing fault tests, the simulator, chaos and the drills with their forms at 6f7814fb. Its verdicts are by reading, unless they name a run. It wrote the mends itself, so those have had no second reader.
+
+#### Looser, and mended
+
+| change | verdict |
+| --- | --- |
+| `LogRoomTest` asks `LogRoom.has`, and throws the refusal itself. `TailOutageTest` expects the tail's bound beside a draft. | Each is right alone. Together they left **no test that the planner refuses** a draft's lines at that bound. `AppendsTest` now has one, which fails without the refusal. |
+| With edits, `AgainstModelTest` compares dead rows in place of the count of hidden ones. | Stricter about rows, but the count that steers compaction went unchecked. It may now exceed a fresh slice's only by the segment's deletes. Its seeds also run other histories, with flushes and upserts. |
+| `ReceiptsTest` was rewritten for the new table. | Stricter about expiry and snapshots. It had lost the check that a key which was never put is not found, which is back. The refusal moved to `ReceiptSharesTest`. |
+| `CallsRun` gives every other write a numbered key. | The checks are the same, and a new mutant needs these keys. But its 40 seeds sent half as many users' keys through the faults. `SeedsTest` now runs 80, which pass. |
+
+#### Looser, and left
+
+| change | verdict | what would make it as strict |
+| --- | --- | --- |
+| Chaos ends its visits before an audit. | The judge is the same. But an audit no longer meets other searches, so it cannot show that a healthy cluster wrongly refuses one under load. | Keep the visits, and let an audit repeat only a search that got `overloaded`. That still excuses one refusal. |
+| `OldCopyTest` puts deleted files back before `accept-loss`, in the two cases of a refused copy. | **The test mends the store**, so it no longer shows that `accept-loss` is enough. It is not always, as docs/coordinators.md says. The first row is now in a segment, which is harder, and the test of LOG-32 must now pass. | Keep one case whose first row is a small write, and put nothing back. It would fail whenever a compaction comes between, so it needs an expected failure. |
+| In `TraceTest`'s bulk seal, only the node with the copy loses the store. | The check of delivery is as strict. No node could read the store before, and that passed only while a stamp was fresh. The manual promises a retryable error there, which this test does not check. | Cut all nodes off in a second case, and require that the seal is served or gets a retryable error. |
+| Beside a draft, `TailOutageTest` accepts a refusal from a third of the bound, in place of half. | It follows the design, in which a draft's copy counts too. But the upper limit stayed, so the test also passes if that copy is not counted. | Beside a draft, allow only half of the bound. Its author saw the refusal at 20.9 MB. |
+| `CallRulesTest` lost the receipts of formats 1 and 3. | Their look-ups were deleted by design. A call that a release before 0.5.0 saved can be carried out again if it is retried across the upgrade. | Only the look-ups themselves. |
+
+#### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `Revised.byWorkers` uses a quota in place of a draft. | With the token's revision and expiry taken out of `CallRules`, `FrozenNodeTest`'s case fails with overwritten rows. `RecreatedCollectionTest`'s case was not run, and was [no evidence before](#two-tests-that-outlive-their-guards). |
+| `ChaosTest` requires racing batches in place of shared changes. `SharedSealsTest` is `BurstsTest`. | No change is shared any more. `BurstsTest` requires that, though chaos's judge would still allow one. |
+| `SealerTest`, the worker's `SealTest` and `JobTest`; `SimSealer` | They lost only shared and logged seals, which are gone. `SimSealer` now draws dice for small writes too, so seeds run other histories. |
+| `SimDriver` and `SimRelay` append small writes, and `SimReads` reads a tail. | They do as a node does. Bulk writes still go to workers. |
+| `SimNode` keeps and reuses a tail's parts. `NodeMemory` counts each as it is built. | An easier load on memory than building all again, but a real node's. The budget's check is the same. |
+| `History` follows `FollowedTail`. `Script.served` reads the served version. | `History` counts the writes from its own record, and not from the planner's. Without a tail, the served version is the base. |
+| `Convergence` takes `not_found` for a status. | That call only words a message. The run still waits, and any other error still fails it. |
+| `TallyTest`, `SlowListingsTest`, `StoreClaimTest` | They expect the new notes and two stamps exactly, and a start must now do without listings. The mock of a full store answers without the note, as `TenancyTest` shows that the real one does. |
+| `OldCopyTest` blocks notes in place of forging a tally. `UpTest` wipes n2 too. | The faults are now real, or sure to be met. |
+| `PatchRoomTest`, `PatchedCopyTest`, `PatchWorkTest`, `SmallHeapTest`, `ObjectChecksTest` | Their patches name a text or have a revision, to stay on the path that they test. Sizes and limits are the same. |
+| Test clusters' coordinators have 1 GiB. | `TailOutageTest`'s bound follows that heap, and is unchanged. |
+| `CoordinatorGroupTest`, `ImportErasureTest`, `PinsTest`, `PartsTest`; `big`'s guards; upserts in the reference model | Stricter. Upserts give the seeds on real processes other histories. |

@@ -81,9 +81,8 @@ class AgainstModelTest {
           long id = piece.id();
           assertThat(deadRows(whole, piece)).isEqualTo(deadRows(afresh, piece));
           // A delete stays hidden once the ignored patch that followed it has been pruned.
-          if (!edits) {
-            assertThat(whole.hiddenRows(id)).isEqualTo(afresh.hiddenRows(id));
-          }
+          assertThat((long) whole.hiddenRows(id) - afresh.hiddenRows(id))
+              .isBetween(0L, edits ? piece.content().deleteCount() : 0L);
         }
         assertThat(whole.liveRows().counts(spec.allShards()).stream().mapToLong(n -> n).sum())
             .isEqualTo(model.search(SearchRequest.builder().build()).all().size());

@@ -40,7 +40,7 @@ class SeedsTest {
   void lateAndRepeatedCallsUndoNothing(Seeds.Kind kind) {
     Seeds.run(
         0,
-        40,
+        80,
         kind,
         4,
         outcome -> assertThat(outcome.failure()).as("seed %d", outcome.seed()).isNull());

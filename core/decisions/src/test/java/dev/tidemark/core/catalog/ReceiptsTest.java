@@ -52,6 +52,10 @@ class ReceiptsTest {
         (key, put) ->
             assertThat(receipts.find(key).orElse(null))
                 .isEqualTo(epoch - put.epoch() <= Receipts.KEPT_EPOCHS ? put.receipt() : null));
+    for (long bits : new Random(-1).longs(1_000).toArray()) {
+      long neverPut = (bits << ReceiptBucket.NUMBER_BITS) - (bits & 1);
+      assertThat(receipts.find(neverPut)).isEmpty();
+    }
   }
 
   @Test

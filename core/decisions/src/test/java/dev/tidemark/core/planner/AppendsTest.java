@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.Tail;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.protocol.Call;
@@ -154,6 +155,18 @@ class AppendsTest {
     assertThat(rig.log.tailBytesWithCopies()).isEqualTo(2 * rig.log.tailBytes());
     rig.call(new Call.Drop("shop"));
     assertThat(rig.log.tailBytesWithCopies()).isZero();
+  }
+
+  @Test
+  void aDraftsLinesStopAtItsRoomInTheLog() {
+    var create = new Call.CreateDraft("shop", "shop/next", null, false, false);
+    rig.call(new Call.Guarded<>(create, "draft", rig.log.token()));
+    CollectionSpec draft = rig.state("shop/next").newestSpec();
+    int bytes = 120_000;
+    for (int count = 0; count < LogRoom.COLLECTION_BYTES / bytes; count++) {
+      rig.call(append(draft, row(bytes)));
+    }
+    assertThat(refusal(append(draft, row(bytes)))).isEqualTo(ErrorCode.LOG_FULL);
   }
 
   private void appendLargeRows() {
