@@ -725,3 +725,7 @@ A model that wrote none of them compared the existing fault tests, the simulator
 | `PatchRoomTest`, `PatchedCopyTest`, `PatchWorkTest`, `SmallHeapTest`, `ObjectChecksTest` | Their patches name a text or have a revision, to stay on the path that they test. Sizes and limits are the same. |
 | Test clusters' coordinators have 1 GiB. | `TailOutageTest`'s bound follows that heap, and is unchanged. |
 | `CoordinatorGroupTest`, `ImportErasureTest`, `PinsTest`, `PartsTest`; `big`'s guards; upserts in the reference model | Stricter. Upserts give the seeds on real processes other histories. |
+
+## The judge of `prices`
+
+It called a query wrong if that loosened although ten rows had all its words. Since [FIND-13](bugs/FIND-13.md) a query also loosens when its filters leave none of those, and the judge now allows just that. One run had reported 2 wrong totals, whose details were lost. The same faults with 457,552 answers scanned gave 9, all of this kind. With the mended judge, the same seed and no faults, 407,399 scanned answers had none. Nobody but its author has checked this change.

@@ -140,7 +140,9 @@ class TailOutageTest {
       assertThat(reply.json().at("/error/retryable").asBoolean()).as(reply.body()).isTrue();
 
       double least = BOUND / (drafted ? 3 : 2); // A draft's copy counts too.
-      assertThat(bytesInLog(cluster)).as(reply.body()).isBetween(least, BOUND);
+      assertThat(bytesInLog(cluster))
+          .as(reply.body())
+          .isBetween(least, drafted ? BOUND / 2 : BOUND);
 
       cluster.processes(Role.WORKER).forEach(worker -> worker.setFaults(FaultPlan.NONE));
       Eventually.holds(
