@@ -44,7 +44,7 @@ The fixed share did well here, and it was not tried together with whole rewrites
 
 ## The roofline
 
-With 260 KB a collection and 2 KB a write, a collection of 2 MB must be rewritten about every 250 writes, even if tails took nothing. That is 4 uploads for 1,000 writes, and as many flushes. The best use of the skew would halve both. So 5 store writes are about the least that these sizes allow, and we make about 90.
+With 260 KB a collection and 2 KB a write, a collection of 2 MB must be rewritten about every 250 writes, even if tails took nothing. That is 4 uploads for 1,000 writes, and as many flushes. The best use of the skew would halve both. So 5 store writes are about the least that these sizes allow, and the last trial made about 90.
 
 A rewrite takes a worker about 45 ms, so compaction itself would need only 3 cores at 15,000 writes a second. What limits the rate is the number of jobs, each of which costs the planner several passes and each copy an open. Two changes would take most of them away, and neither was built:
 

@@ -51,3 +51,38 @@ Spacing the turns raised freshness p50 from 24 to 26 ms to 28 to 32. Gathering h
 | G1 with huge pages on coordinators, and 40 to 60% of a node's heap kept free | 369 µs against 500. The planner took 28 against 37, the leader's collector 18 against 45, and the nodes' 11 against 30. | The leader pauses for 12 to 25 ms, and a node's heap is 50 MB larger. It reverses [two decisions](collectors.md) on one noisy run. |
 
 We did not try tracing only a sample of the writes. It could save at most the tracer's 15 µs and some collecting, and every write is promised a trace.
+
+## A second round
+
+We profiled with async-profiler, which sees the kernel's and the collectors' time too. The planner's profile is mostly cache misses: each write visits a collection that nothing has touched for 48 ms. The host took up to two thirds of the CPU asked for in some trials, so few gains could be timed alone. The table says which evidence each has.
+
+| change | gain, µs a write | evidence |
+| --- | --- | --- |
+| `tidemark up` gives coordinators up to 4 GiB | The leader's collector went from 54 to 14, and workers from 57 to 3 until flushes begin. | one crowded run each |
+| Nodes keep 40% of their heap free, not 10%. With less than the young generation, G1 marked without a break. It costs about 70 MiB under this load. | Their collectors went from 113 to 24. | the same, and the second had a ramp |
+| A write asks the kernel whether other callers are still connected, and no longer wakes their event loops to find out. | With skew, the HTTP loops went from 110 to 84, and from 0.96 wake-ups to 0.63. | one quiet run each, with other changes between |
+| Spare builds fall to 25 a second as a node empties. | The nodes' links went from about 75 to 55. | runs on differently loaded hosts |
+| A tail keeps its entries' numbers in an array. | That search was 11% of the planner. | the profile alone |
+
+**G1 with huge pages on coordinators was tried again, and left out.** The planner took 24 µs against 35, on a host that was quieter by about a tenth. But the leader paused for 20 ms four times a second, and coordinators for 71 ms on average under an overload of `prices`. We were missing the p99 by more than the CPU.
+
+**The generator's first second.** Its own loop stalled for 480 to 1,200 ms at the start of every run without a ramp, while it opened 4,200 connections. The final runs shed about 13,000 writes, which is half a second's worth, and more than the 1% that the target allows. We believe that this explains the miss in writes saved and much of that in p99. No quiet run with a ramp has confirmed it.
+
+**The roofline.** A prototype on the same log and engine took 117 µs, and we take about three times that. System calls are about 60 µs. The planner would be full at 33,000 uniform writes a second, or 44,000 skewed. Nothing large is left in the profile, so 60,000 would need a write to touch far fewer objects.
+
+## Why `tidewell` costs more
+
+Both releases ran side by side at half of box size, after 45 s of warm-up. These are hundredths of a core.
+
+| | 0.5.0 | with the tail |
+| --- | --- | --- |
+| nodes' searching threads | 121 | 122 |
+| nodes' compilers | 83 | 118 |
+| nodes' opens, off the link's thread | under 3 | 11 |
+| workers' long jobs | 96 | 109 |
+
+**Wrong guess:** that searches were slower on a tail's small segments. They were not.
+
+Two fifths of the opens' time went on the dictionary that searches for typos share, which this workload never reads. A small slice now builds it when first asked. That did not close the gap. The compilers are the largest part, probably because every node now compiles the code that builds segments. If so it should fade after a full warm-up, which was not run. The workers' part is untraced.
+
+The median freshness is 2.7 ms worse. By the code, a copy got a seal beside its commit, and gets an entry only after it. Writes of 200 rows also wait for a node to index them, which in traces took three times as long as a worker's build and the open had.
