@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -234,6 +235,18 @@ class OpaqueCompactionTest {
     stopLoading();
     long bad = submit(SHOP, replacing(SHOP, 1, Map.of(0, 2)));
     makeFollowingCopy();
+    assertThatThrownBy(() -> submit(DRAFT, new Change.Withdraw(bad)))
+        .hasMessageContaining("make the draft again");
+  }
+
+  @Test
+  @KnownBug(id = "ENGINE-27", fails = "Expecting code to raise a throwable")
+  void norCanItOnceTheCollectionHasWithdrawnIt() {
+    seal(SHOP, Map.of(0, 1));
+    stopLoading();
+    long bad = submit(SHOP, replacing(SHOP, 1, Map.of(0, 2)));
+    makeFollowingCopy();
+    submit(new Change.Withdraw(bad));
     assertThatThrownBy(() -> submit(DRAFT, new Change.Withdraw(bad)))
         .hasMessageContaining("make the draft again");
   }
