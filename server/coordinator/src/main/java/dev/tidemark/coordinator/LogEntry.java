@@ -7,7 +7,7 @@ import dev.tidemark.core.catalog.StagedReceipts;
 
 /** What the log holds. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
-sealed interface LogEntry {
+public sealed interface LogEntry {
   record Planned(Batch batch) implements LogEntry {}
 
   /** Some of the receipts of a backup that is about to be {@link Restored}. */

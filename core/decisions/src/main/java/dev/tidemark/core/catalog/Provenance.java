@@ -82,7 +82,7 @@ public record Provenance(
   }
 
   /** The first upload epoch after the last fork, or 0. */
-  long unbrokenSince() {
+  public long unbrokenSince() {
     return forks.isEmpty() ? 0 : forks.getLast().base();
   }
 

@@ -361,6 +361,15 @@ public final class ObjectStore implements Closeable {
         .toList();
   }
 
+  public ArchiveStore archive() {
+    return archive(() -> {});
+  }
+
+  /** An archive that saves files only while {@code isInUse} passes. */
+  public ArchiveStore archive(Check isInUse) {
+    return new ArchiveFolders(backend, isInUse);
+  }
+
   public Tenancy tenancy() {
     return new Tenancy(unconfined, backend);
   }

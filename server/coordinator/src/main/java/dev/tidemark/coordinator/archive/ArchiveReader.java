@@ -1,0 +1,280 @@
+package dev.tidemark.coordinator.archive;
+
+import dev.tidemark.coordinator.LogEntry;
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.ArchiveStore;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a state of the catalog from the archive. It changes nothing, and does not look whether the
+ * store has the files that the state uses.
+ */
+public final class ArchiveReader {
+  private static final int READS_AT_ONCE = 16;
+
+  /** A running cluster may prune what is being read. */
+  private static final int ATTEMPTS = 3;
+
+  /**
+   * Which state to read.
+   *
+   * @param atMs the Unix time at which it was the catalog's
+   * @param cluster whose, or 0 if the store leaves no doubt
+   * @param upToDamage whether an earlier state will do if that one cannot be read
+   */
+  public record Wanted(long atMs, long cluster, boolean upToDamage) {
+    public static final Wanted LATEST = at(Long.MAX_VALUE);
+
+    public static Wanted at(long unixTimeMs) {
+      return new Wanted(unixTimeMs, 0, false);
+    }
+  }
+
+  private record Fetched(
+      LogPart part, List<LogPart.Entry> entries, @Nullable IOException failure) {}
+
+  private final ArchiveStore store;
+
+  public ArchiveReader(ArchiveStore store) {
+    this.store = store;
+  }
+
+  /** The clusters that have written to the archive. */
+  public List<Long> clusters() throws IOException {
+    return clustersIn(ArchiveIndex.read(store));
+  }
+
+  private static List<Long> clustersIn(ArchiveIndex index) {
+    return index.snapshots().stream().map(each -> each.generation().cluster()).distinct().toList();
+  }
+
+  /** The latest time that any snapshot has, or 0. Each jump of the numbers is followed by one. */
+  public long newestTimeMs() throws IOException {
+    return ArchiveIndex.read(store).snapshots().stream()
+        .mapToLong(ArchivedSnapshot::timeMs)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Reads a state.
+   *
+   * @throws DamagedArchiveException naming a file that it needs and cannot read
+   * @throws TidemarkException if the archive has no such state
+   */
+  public ArchivedState read(Wanted wanted) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      ArchiveIndex index = ArchiveIndex.read(store);
+      var reading = new Reading(ofOneCluster(index, wanted), wanted.atMs());
+      Optional<ArchivedState> state = reading.run();
+      String damage = reading.damage;
+      if (damage == null) {
+        return state.orElseThrow(() -> nothingKept(reading.index));
+      }
+      if (attempt == ATTEMPTS || index.equals(ArchiveIndex.read(store))) {
+        return state.filter(_ -> wanted.upToDamage()).orElseThrow(() -> refusal(damage, state));
+      }
+    }
+  }
+
+  private static TidemarkException nothingKept(ArchiveIndex index) {
+    return new TidemarkException(
+        ErrorCode.NOT_FOUND,
+        index.snapshots().isEmpty()
+            ? "that store has no archive"
+            : "the archive goes back only to %s. The coordinators' --history says how much it keeps"
+                .formatted(Instant.ofEpochMilli(index.snapshots().getFirst().timeMs())));
+  }
+
+  private static DamagedArchiveException refusal(String damage, Optional<ArchivedState> before) {
+    return new DamagedArchiveException(
+        "the archive is damaged: %s. %s"
+            .formatted(
+                damage,
+                before
+                    .map(
+                        state ->
+                            "Add --up-to-damage to restore the state of %s, and lose all later changes"
+                                .formatted(Instant.ofEpochMilli(state.timeMs())))
+                    .orElse("No earlier state can be read either")));
+  }
+
+  /**
+   * A restore takes the marks of the clusters that it replaces. If two still have theirs, the later
+   * one may be a collection that a client made on empty coordinators, and not what is wanted.
+   */
+  private ArchiveIndex ofOneCluster(ArchiveIndex index, Wanted wanted) throws IOException {
+    List<Long> all = clustersIn(index);
+    if (wanted.cluster() != 0 && all.contains(wanted.cluster())) {
+      return index.only(generation -> generation.cluster() == wanted.cluster());
+    }
+    List<Long> choices =
+        wanted.cluster() != 0 ? all : all.stream().filter(store.marked()::contains).toList();
+    if (choices.size() < (wanted.cluster() != 0 ? 1 : 2)) {
+      return index;
+    }
+    throw new TidemarkException(
+        ErrorCode.CONFLICT,
+        "name one of the clusters that have an archive in this store with --of-cluster: "
+            + choices.stream()
+                .map(cluster -> describe(index, cluster))
+                .collect(Collectors.joining(", ")));
+  }
+
+  private static String describe(ArchiveIndex index, long cluster) {
+    long atMs = index.only(each -> each.cluster() == cluster).snapshots().getLast().timeMs();
+    return "%x (last snapshot at %s)".formatted(cluster, Instant.ofEpochMilli(atMs));
+  }
+
+  /** One attempt, from the newest snapshot that is early enough and can be read. */
+  private final class Reading {
+    final ArchiveIndex index;
+    private final long atMs;
+
+    /** Why the state that was reached may be earlier than the one that is wanted. */
+    @Nullable String damage;
+
+    Reading(ArchiveIndex index, long atMs) {
+      this.index = index;
+      this.atMs = atMs;
+    }
+
+    Optional<ArchivedState> run() throws IOException {
+      List<ArchivedSnapshot> early =
+          index.snapshots().stream().filter(each -> each.timeMs() <= atMs).toList();
+      String unreadable = null;
+      for (ArchivedSnapshot snapshot : early.reversed()) {
+        try {
+          var replay = new Replay(snapshot, atMs);
+          ArchivedSnapshot newest = early.getLast();
+          boolean passesNewest =
+              snapshot.generation().equals(newest.generation())
+                  && replay.catalog.position() >= newest.position();
+          damage = passesNewest ? replay.damage : unreadable;
+          return Optional.of(conclude(snapshot.generation(), replay));
+        } catch (DamagedArchiveException e) {
+          unreadable = Objects.requireNonNullElse(unreadable, e.getMessage());
+        }
+      }
+      damage = index.snapshots().isEmpty() ? withoutSnapshot(index) : unreadable;
+      return Optional.empty();
+    }
+
+    private ArchivedState conclude(Generation generation, Replay replay) throws IOException {
+      var notes = new ArrayList<String>();
+      ArchiveIndex later = index.only(each -> each.compareTo(generation) > 0);
+      if (damage == null && !replay.reachedTime) {
+        damage = withoutSnapshot(later);
+        later.snapshots().stream()
+            .findFirst()
+            .filter(next -> next.generation().sharesHistoryWith(generation))
+            .ifPresent(
+                next ->
+                    notes.add(
+                        "The archive has no record of changes between %s and %s."
+                            .formatted(
+                                Instant.ofEpochMilli(replay.timeMs),
+                                Instant.ofEpochMilli(next.timeMs()))));
+      }
+      if (damage != null) {
+        notes.add("Later changes are lost, since " + damage + ".");
+      }
+      return new ArchivedState(replay.catalog.image(), generation.cluster(), replay.timeMs, notes);
+    }
+
+    /** A generation has a log only after its first snapshot, so a log alone shows a loss. */
+    private @Nullable String withoutSnapshot(ArchiveIndex later) throws IOException {
+      for (Generation generation : later.generations()) {
+        if (!later.only(generation::equals).snapshots().isEmpty()) {
+          break;
+        }
+        if (!LogPart.beyond(store, generation, 0).isEmpty()) {
+          return generation.claimKey() + ".*.snapshot-* is missing";
+        }
+      }
+      return null;
+    }
+  }
+
+  /** A snapshot, and the log after it up to a time, its end or its first gap. */
+  private final class Replay {
+    final Catalog catalog;
+    long timeMs;
+    boolean reachedTime;
+    @Nullable String damage;
+
+    Replay(ArchivedSnapshot snapshot, long atMs) throws IOException {
+      catalog = new Catalog(snapshot.image(store));
+      timeMs = snapshot.timeMs();
+      var parts =
+          new ArrayList<>(LogPart.beyond(store, snapshot.generation(), snapshot.position()));
+      long end = parts.isEmpty() ? 0 : parts.getLast().to();
+      parts.sort(Comparator.comparingLong(LogPart::from));
+      var failed = new ArrayList<Fetched>();
+      parts.stream()
+          .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::fetch))
+          .takeWhile(next -> !reachedTime && next.part().from() <= catalog.position())
+          .forEachOrdered(
+              next -> {
+                apply(next, atMs);
+                if (next.failure() != null) {
+                  failed.add(next);
+                }
+              });
+      if (!reachedTime && catalog.position() < end) {
+        damage = whyStopped(snapshot.generation(), failed);
+      }
+    }
+
+    private Fetched fetch(LogPart part) {
+      try {
+        return new Fetched(part, part.read(store), null);
+      } catch (IOException e) {
+        return new Fetched(part, List.of(), e); // Another leader's part may have its entries.
+      }
+    }
+
+    private void apply(Fetched next, long atMs) {
+      for (long at = catalog.position() - next.part().from(); at < next.entries().size(); at++) {
+        LogPart.Entry entry = next.entries().get((int) at);
+        if (entry.timeMs() > atMs) {
+          reachedTime = true;
+          return;
+        }
+        if (!(Format.decode(entry.bytes(), LogEntry.class) instanceof LogEntry.Planned(Batch batch))
+            || !catalog.apply(batch, Format.of(entry.bytes()))) {
+          return;
+        }
+        timeMs = Math.max(timeMs, entry.timeMs());
+      }
+    }
+
+    private String whyStopped(Generation generation, List<Fetched> failed) throws IOException {
+      String why =
+          "the log after %s%s is missing"
+              .formatted(ArchiveStore.DATA, generation.at(catalog.position()));
+      for (Fetched each : failed) {
+        if (each.part().to() > catalog.position()) {
+          if (!(each.failure() instanceof DamagedArchiveException bad)) {
+            throw Objects.requireNonNull(each.failure());
+          }
+          why = String.valueOf(bad.getMessage());
+        }
+      }
+      return why;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.tidemark.coordinator.archive;
+
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.store.ArchiveStore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The whole catalog at one position. It is a stream in several files, and a <em>head</em> in the
+ * index that names them. The head is written last, so a snapshot is listed only once it is whole.
+ *
+ * @param key of its head
+ * @param timeMs a Unix time at which the catalog was like this
+ */
+record ArchivedSnapshot(String key, Generation generation, long position, long timeMs) {
+  private static final Pattern KEY =
+      Pattern.compile("[^.]*\\.([0-9]{18})\\.snapshot-([0-9]{1,18})" + ArchiveFiles.ENDING);
+
+  /**
+   * What can be known without reading the catalog.
+   *
+   * @param unbrokenSince as in {@code Provenance}
+   * @param oldestUpload no file of an earlier upload epoch enters the catalog after this
+   */
+  record Head(List<String> parts, long unbrokenSince, long oldestUpload, long uploadEpoch) {
+    long bytes() {
+      return parts.stream().mapToLong(ArchiveFiles::length).sum();
+    }
+  }
+
+  /** A snapshot that has just been written, and its size. */
+  record Written(String key, long bytes) {}
+
+  static Optional<ArchivedSnapshot> of(String key) {
+    Matcher name = KEY.matcher(key);
+    return Generation.of(key)
+        .filter(_ -> name.matches())
+        .map(
+            generation ->
+                new ArchivedSnapshot(
+                    key, generation, Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
+  }
+
+  static Written write(
+      ArchiveStore store, Generation generation, CatalogImage image, long oldestUpload, long timeMs)
+      throws IOException {
+    String name = generation.at(image.position()) + ".snapshot-";
+    var out = new PartWriter(store, ArchiveStore.DATA + name, generation.claimKey());
+    Format.writePreface(FileSet.usedBy(image), out);
+    Format.packInto(image, out);
+    out.endPart();
+    var head =
+        new Head(out.keys, image.provenance().unbrokenSince(), oldestUpload, image.uploadEpoch());
+    return new Written(
+        ArchiveFiles.write(
+            store, ArchiveStore.INDEX + name + timeMs, Format.encode(head), out.last),
+        head.bytes());
+  }
+
+  Head head(ArchiveStore store) throws IOException {
+    return Format.decode(ArchiveFiles.read(store, key), Head.class);
+  }
+
+  /** The files that the catalog uses. It reads only the stream's beginning. */
+  FileSet files(ArchiveStore store) throws IOException {
+    return Format.unpack(Format.preface(open(store)), FileSet.class);
+  }
+
+  CatalogImage image(ArchiveStore store) throws IOException {
+    InputStream in = open(store);
+    var _ = Format.preface(in);
+    return Format.unpack(in, CatalogImage.class);
+  }
+
+  private InputStream open(ArchiveStore store) throws IOException {
+    return new PartReader(store, head(store).parts().iterator());
+  }
+
+  private static final class PartWriter extends OutputStream {
+    private final ArchiveStore store;
+    private final String stem;
+    private final ByteArrayOutputStream part = new ByteArrayOutputStream();
+    final List<String> keys = new ArrayList<>();
+    String last;
+
+    PartWriter(ArchiveStore store, String stem, String follows) {
+      this.store = store;
+      this.stem = stem;
+      this.last = follows;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        if (part.size() == ArchiveFiles.MAX_BYTES) {
+          endPart();
+        }
+        int count = Math.min(length - done, ArchiveFiles.MAX_BYTES - part.size());
+        part.write(bytes, offset + done, count);
+        done += count;
+      }
+    }
+
+    void endPart() throws IOException {
+      last = ArchiveFiles.write(store, stem + keys.size(), part.toByteArray(), last);
+      keys.add(last);
+      part.reset();
+    }
+  }
+
+  private static final class PartReader extends InputStream {
+    private final ArchiveStore store;
+    private final Iterator<String> keys;
+    private InputStream part = InputStream.nullInputStream();
+
+    PartReader(ArchiveStore store, Iterator<String> keys) {
+      this.store = store;
+      this.keys = keys;
+    }
+
+    private InputStream present() throws IOException {
+      if (part.available() == 0 && keys.hasNext()) {
+        part = new ByteArrayInputStream(ArchiveFiles.read(store, keys.next()));
+      }
+      return part;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return present().read();
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      return present().read(into, offset, length);
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package dev.tidemark.coordinator.archive;
+
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.store.ArchiveStore;
+import dev.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the archive while this member leads. One thread calls {@link #ship}, and another {@link
+ * #maintain}, so that no snapshot holds up the log.
+ *
+ * <ul>
+ *   <li>Only committed entries are written, so a deposed leader can add nothing but what its
+ *       successor has too.
+ *   <li>A leader goes on with a generation only if this process has heard how far that has come,
+ *       and its cluster has claimed no later one. A group that starts on old disks has heard
+ *       nothing, and so cannot write another log into it.
+ *   <li>Otherwise it claims a number above all in the store, confirms that it still leads, and only
+ *       then takes a snapshot. So a higher generation never begins with an older state.
+ *   <li>A cluster that has never had a collection writes nothing, so coordinators that have lost
+ *       their disks hide no archive behind an empty one.
+ * </ul>
+ */
+public final class Archiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final long SHIP_EVERY_MS = 1_000;
+
+  /** Snapshots thus add at most a quarter to the bytes that are written. */
+  private static final int LOG_PER_SNAPSHOT = 4;
+
+  private static final long MIN_LOG_WEIGHT = 128 * ArchiveProgress.MIN_PART_WEIGHT;
+  private static final long MIN_SNAPSHOT_GAP_MS = 10_000;
+  private static final long MAX_SNAPSHOT_GAP_MS = Duration.ofHours(1).toMillis();
+  private static final byte[] CLAIM =
+      "A Tidemark coordinator has claimed this generation.\n".getBytes(StandardCharsets.UTF_8);
+
+  /** The coordinator that it works for. */
+  public interface Host {
+    long cluster();
+
+    /** The Raft term in which this member leads and may act for its cluster, or 0. */
+    long leadingTerm();
+
+    /** Answers {@code Call.OldestUpload}. It throws unless this member led after the call began. */
+    long confirmLead();
+
+    CatalogImage committed();
+  }
+
+  /** The generation that this member has found to be the one to write in a Raft term. */
+  private record Tenure(long term, Generation generation) {}
+
+  /** What {@link Retention} found for a generation. */
+  private record Pruned(Generation generation, Retention.Kept kept, long atMs) {}
+
+  private final Host host;
+  private final ArchiveStore store;
+  private final UnarchivedLog log;
+  private final long historyMs;
+  private final LongSupplier unixTimeMs;
+  private final Retention retention;
+  private volatile @Nullable Tenure tenure;
+  private volatile @Nullable Pruned pruned;
+  private long shippedAtMs;
+
+  /** {@code history} is how long every state is kept. With zero, only the latest is. */
+  public Archiver(
+      Host host, ArchiveStore store, UnarchivedLog log, Duration history, LongSupplier unixTimeMs) {
+    this.host = host;
+    this.store = store;
+    this.log = log;
+    this.historyMs = history.toMillis();
+    this.unixTimeMs = unixTimeMs;
+    retention = new Retention(store, historyMs);
+  }
+
+  /** How far the archive has come, if this member is writing it. */
+  Optional<ArchiveProgress> ownProgress() {
+    Tenure own = tenure;
+    return own != null && own.term() == host.leadingTerm()
+        ? log.progressOf(own.generation())
+        : Optional.empty();
+  }
+
+  /** Writes the next part of the log, if one is due. */
+  void ship() throws IOException {
+    Optional<UnarchivedLog.Shipment> due =
+        ownProgress()
+            .filter(_ -> hasPassed(SHIP_EVERY_MS, shippedAtMs) || log.fillsAFile())
+            .flatMap(progress -> log.next(progress.generation()));
+    if (due.isEmpty()) {
+      return;
+    }
+    UnarchivedLog.Shipment next = due.get();
+    shippedAtMs = unixTimeMs.getAsLong();
+    try {
+      log.shipped(
+          next, LogPart.write(store, next.after(), next.entries(), next.end().uploadEpoch()));
+    } catch (DamagedArchiveException e) {
+      log.abandon(next.after().generation());
+      throw e;
+    }
+  }
+
+  /** Takes the archive over, adds a snapshot and prunes, as far as each is due. */
+  void maintain() throws IOException {
+    long term = host.leadingTerm();
+    if (term == 0 || !log.hasAnythingToArchive()) {
+      return;
+    }
+    if (ownProgress().isEmpty()) {
+      takeOver(term);
+    }
+    Optional<ArchiveProgress> progress = ownProgress();
+    if (progress.isEmpty()) {
+      return;
+    }
+    // In this order, since pruning may be what makes room in a full store.
+    if (isPruningDue(progress.get().generation())) {
+      prune(progress.get());
+    }
+    if (isSnapshotDue(progress.get())) {
+      addSnapshot(progress.get());
+      prune(progress.get());
+    }
+  }
+
+  private void takeOver(long term) throws IOException {
+    var _ = host.confirmLead(); // Its planner's first batch is then in the log.
+    ArchiveIndex all = ArchiveIndex.read(store);
+    ArchiveIndex own = all.only(generation -> generation.cluster() == host.cluster());
+    Optional<Generation> heard = log.progress().map(ArchiveProgress::generation);
+    if (heard.isPresent() && own.endsWith(heard.get())) {
+      tenure = new Tenure(term, heard.get());
+      return;
+    }
+    heard.ifPresent(log::abandon);
+    var generation =
+        new Generation(all.highestNumber() + 1, host.cluster(), historyAfter(own, term));
+    var _ = store.put(generation.claimKey(), CLAIM, null);
+    long oldestUpload = host.confirmLead();
+    CatalogImage image = host.committed();
+    if (host.leadingTerm() != term) {
+      return;
+    }
+    tenure = new Tenure(term, generation);
+    long nowMs = unixTimeMs.getAsLong();
+    ArchivedSnapshot.Written first =
+        ArchivedSnapshot.write(store, generation, image, oldestUpload, nowMs);
+    log.adopt(
+        new ArchiveProgress(
+            generation,
+            image.position(),
+            image.term(),
+            first.key(),
+            0,
+            new ArchiveProgress.LastSnapshot(nowMs, 0, first.bytes())));
+    LOG.info("The archive goes on in generation {}", generation.name());
+  }
+
+  /** The cluster's last history if this log has all of that, and otherwise a new one. */
+  private long historyAfter(ArchiveIndex own, long term) throws IOException {
+    if (own.snapshots().isEmpty()) {
+      return unixTimeMs.getAsLong();
+    }
+    ArchivedSnapshot last = own.snapshots().getLast();
+    long lastHistory = last.generation().historyMs();
+    Tenure before = tenure;
+    boolean wroteIt =
+        before != null && before.term() == term && before.generation().historyMs() == lastHistory;
+    try {
+      if (last.head(store).unbrokenSince() == host.committed().provenance().unbrokenSince()
+          && (wroteIt || own.end(store).position() <= log.termStartedAt())) {
+        return lastHistory;
+      }
+    } catch (DamagedArchiveException e) {
+      LOG.warn("The archive begins a new history, since {}", e.getMessage());
+    }
+    return Math.max(unixTimeMs.getAsLong(), lastHistory + 1);
+  }
+
+  /**
+   * A history is pruned from snapshot to snapshot. So it gets one some time after any change, or a
+   * cluster that went idle would keep a dropped collection's files for ever.
+   */
+  private boolean isSnapshotDue(ArchiveProgress progress) {
+    ArchiveProgress.LastSnapshot last = progress.snapshot();
+    long weight = progress.weightSinceSnapshot();
+    return weight >= Math.max(MIN_LOG_WEIGHT, LOG_PER_SNAPSHOT * last.bytes())
+        ? hasPassed(MIN_SNAPSHOT_GAP_MS, last.timeMs())
+        : weight > 0 && historyMs > 0 && hasPassed(historyStepMs(), last.timeMs());
+  }
+
+  private long historyStepMs() {
+    return Math.clamp(historyMs / 4, MIN_SNAPSHOT_GAP_MS, MAX_SNAPSHOT_GAP_MS);
+  }
+
+  private void addSnapshot(ArchiveProgress progress) throws IOException {
+    long oldestUpload = host.confirmLead();
+    CatalogImage image = host.committed();
+    long nowMs = unixTimeMs.getAsLong();
+    Generation generation = progress.generation();
+    if (log.progressOf(generation).isEmpty()) {
+      return; // The image may be from after a break.
+    }
+    try {
+      long bytes = ArchivedSnapshot.write(store, generation, image, oldestUpload, nowMs).bytes();
+      log.snapshotted(
+          generation, new ArchiveProgress.LastSnapshot(nowMs, progress.logWeight(), bytes));
+    } catch (DamagedArchiveException e) {
+      log.abandon(generation);
+      throw e;
+    }
+  }
+
+  private boolean isPruningDue(Generation generation) {
+    Pruned last = pruned;
+    long listingMs = ObjectStore.LISTING_PERIOD.toMillis();
+    return last == null
+        || !last.generation().equals(generation)
+        || (last.kept().expires()
+            && hasPassed(
+                historyMs > 0 ? Math.min(historyStepMs(), listingMs) : listingMs, last.atMs()));
+  }
+
+  private void prune(ArchiveProgress progress) throws IOException {
+    long nowMs = unixTimeMs.getAsLong();
+    Retention.Plan plan = retention.plan(progress, nowMs);
+    pruned = new Pruned(progress.generation(), plan.kept(), nowMs);
+    retention.carryOut(plan);
+  }
+
+  /** A clock that is set back makes things due early, and not late. */
+  private boolean hasPassed(long periodMs, long sinceMs) {
+    return Math.abs(unixTimeMs.getAsLong() - sinceMs) >= periodMs;
+  }
+
+  /**
+   * The files that the catalog had stopped using by this position may be deleted, but for those
+   * that the archive {@link #needs}.
+   */
+  public long releasedThrough() {
+    Tenure own = tenure;
+    Pruned last = pruned;
+    return own != null
+            && last != null
+            && own.term() == host.leadingTerm()
+            && last.generation().equals(own.generation())
+        ? log.archivedThrough(own.generation())
+        : 0;
+  }
+
+  /**
+   * Whether a kept state before the latest may use the file. Ask {@link #releasedThrough} first.
+   */
+  public boolean needs(String file) {
+    Pruned last = pruned;
+    return last == null
+        || log.progressOf(last.generation())
+            .map(progress -> last.kept().needs(file, progress.position()))
+            .orElse(true);
+  }
+}

@@ -1,0 +1,205 @@
+package dev.tidemark.coordinator.archive;
+
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed entries that are not known to be in the archive. Every member keeps them, so a new
+ * leader goes on where the last one stopped. Any thread may use it.
+ *
+ * <p>It is bounded. Once it has had to drop an entry that the archive lacks, it has no {@link
+ * #progress}, and only a new generation can bring the archive up to date.
+ */
+public final class UnarchivedLog {
+  /** What an entry takes on the heap beside its bytes. */
+  private static final int ENTRY_OVERHEAD = 128;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** The catalog's numbers after an entry. */
+  record Point(long position, long term, long uploadEpoch) {
+    static Point of(Catalog catalog) {
+      return new Point(catalog.position(), catalog.term(), catalog.uploadEpoch());
+    }
+  }
+
+  /** The entries for one file, which follow {@code after} and lead to {@code end}. */
+  record Shipment(ArchiveProgress after, List<LogPart.Entry> entries, Point end) {}
+
+  private record Held(LogPart.Entry entry, Point end) {
+    long bytes() {
+      return (long) entry.bytes().length + ENTRY_OVERHEAD;
+    }
+  }
+
+  private final long maxBytes;
+  private final LongSupplier unixTimeMs;
+
+  // The entries lead from start to the committed catalog. If there is progress, it is at start.
+  private Point start = new Point(0, 0, 0);
+  private final Deque<Held> entries = new ArrayDeque<>();
+  private long bytes;
+  private @Nullable ArchiveProgress progress;
+
+  /** Those of the entries that a restore would miss. */
+  private final Deque<Held> changes = new ArrayDeque<>();
+
+  /** The time of the oldest change that was dropped before it was archived. */
+  private long droppedSinceMs = NEVER;
+
+  private long termStartedAt;
+  private boolean hasHadCollections;
+
+  public UnarchivedLog(long maxBytes, LongSupplier unixTimeMs) {
+    this.maxBytes = maxBytes;
+    this.unixTimeMs = unixTimeMs;
+  }
+
+  /** Takes a batch that {@code catalog} has just accepted. */
+  public synchronized void applied(Batch batch, byte[] encoded, Catalog catalog) {
+    // Time passes in an idle cluster too, and that alone is not worth a write to the store.
+    boolean isChange = false;
+    boolean mayFollowALoss = false;
+    for (CatalogRecord record : batch.records()) {
+      isChange |= !(record instanceof CatalogRecord.EpochStarted);
+      mayFollowALoss |= record instanceof CatalogRecord.NumbersSkipped;
+      if (record instanceof CatalogRecord.TermStarted) {
+        termStartedAt = batch.position();
+      }
+    }
+    var held = new Held(new LogPart.Entry(unixTimeMs.getAsLong(), encoded), Point.of(catalog));
+    if (mayFollowALoss || held.bytes() > ArchiveFiles.MAX_BYTES || !catalog.hasHadCollections()) {
+      restartAt(catalog);
+      return;
+    }
+    hasHadCollections = true;
+    entries.add(held);
+    bytes += held.bytes();
+    if (isChange) {
+      changes.add(held);
+    }
+    while (bytes > maxBytes) {
+      droppedSinceMs = unarchivedSinceMs();
+      progress = null;
+      dropThrough(start.position() + 1);
+    }
+  }
+
+  /** The catalog has changed in a way that only a snapshot can tell, as by a restore. */
+  public synchronized void restartAt(Catalog catalog) {
+    hasHadCollections = catalog.hasHadCollections();
+    droppedSinceMs =
+        hasHadCollections ? Math.min(unarchivedSinceMs(), unixTimeMs.getAsLong()) : NEVER;
+    progress = null;
+    dropThrough(Long.MAX_VALUE);
+    start = Point.of(catalog);
+  }
+
+  private void dropThrough(long position) {
+    while (!entries.isEmpty() && entries.getFirst().end().position() <= position) {
+      Held oldest = entries.remove();
+      bytes -= oldest.bytes();
+      start = oldest.end();
+    }
+    while (!changes.isEmpty() && changes.getFirst().end().position() <= position) {
+      changes.remove();
+    }
+  }
+
+  /** Goes on from how far a generation has come, if that is a point of this very log. */
+  synchronized void adopt(ArchiveProgress news) {
+    if (Stream.concat(Stream.of(start), entries.stream().map(Held::end))
+        .anyMatch(point -> point.position() == news.position() && point.term() == news.term())) {
+      progress = news;
+      droppedSinceMs = NEVER;
+      dropThrough(news.position());
+    }
+  }
+
+  synchronized Optional<ArchiveProgress> progress() {
+    return Optional.ofNullable(progress);
+  }
+
+  synchronized Optional<ArchiveProgress> progressOf(Generation generation) {
+    return progress().filter(it -> it.generation().equals(generation));
+  }
+
+  /** The generation cannot be continued. */
+  synchronized void abandon(Generation generation) {
+    progress = progressOf(generation).isPresent() ? null : progress;
+  }
+
+  synchronized boolean hasAnythingToArchive() {
+    return hasHadCollections;
+  }
+
+  synchronized boolean fillsAFile() {
+    return bytes > ArchiveFiles.MAX_BYTES;
+  }
+
+  /** The oldest entries that fit in a file, if the generation lacks any change. */
+  synchronized Optional<Shipment> next(Generation generation) {
+    return progressOf(generation).filter(_ -> !changes.isEmpty()).map(this::shipmentAfter);
+  }
+
+  private Shipment shipmentAfter(ArchiveProgress after) {
+    var taken = new ArrayList<LogPart.Entry>();
+    Point end = start;
+    long size = 0;
+    for (Held held : entries) {
+      size += held.bytes();
+      if (size > ArchiveFiles.MAX_BYTES) {
+        break;
+      }
+      taken.add(held.entry());
+      end = held.end();
+    }
+    return new Shipment(after, taken, end);
+  }
+
+  synchronized void shipped(Shipment shipment, LogPart part) {
+    progressOf(shipment.after().generation())
+        .ifPresent(now -> adopt(now.with(part, shipment.end().term())));
+  }
+
+  synchronized void snapshotted(Generation generation, ArchiveProgress.LastSnapshot snapshot) {
+    progressOf(generation).ifPresent(now -> progress = now.with(snapshot));
+  }
+
+  /** The position up to which the generation has every change, or 0. */
+  synchronized long archivedThrough(Generation generation) {
+    if (progressOf(generation).isEmpty()) {
+      return 0;
+    }
+    return changes.isEmpty() ? position() : changes.getFirst().end().position() - 1;
+  }
+
+  /** Of the committed catalog. */
+  synchronized long position() {
+    return start.position() + entries.size();
+  }
+
+  /** The position from which the latest planner began. */
+  synchronized long termStartedAt() {
+    return termStartedAt;
+  }
+
+  /** The age of the oldest change that the archive lacks, or 0. */
+  public synchronized long lagMs() {
+    return Math.max(0, unixTimeMs.getAsLong() - unarchivedSinceMs());
+  }
+
+  private long unarchivedSinceMs() {
+    return Math.min(
+        droppedSinceMs, changes.isEmpty() ? NEVER : changes.getFirst().entry().timeMs());
+  }
+}
