@@ -80,7 +80,7 @@ proctype Leader(byte me; byte my_line; byte own) {
 #else
   :: own != 0 && own == listed
 #endif
-  :: else ->
+  :: true ->                    /* It may always have dropped entries that the archive lacks. */
     end2: atomic { me >= evicted; own = listed + 1; claimed = (own > claimed -> own : claimed) }
 #ifdef WITHOUT_CONFIRMING_THE_LEAD
     atomic { if :: LEADS -> at = position; uses = file[position] :: else fi }
