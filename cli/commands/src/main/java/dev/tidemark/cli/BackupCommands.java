@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
@@ -9,7 +10,6 @@ import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -23,12 +23,15 @@ import picocli.CommandLine.Parameters;
 abstract class BackupCommands implements Callable<Integer> {
   private static final long NOTE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  @Command(name = "backup", description = "Copy the catalog and its objects to a directory.")
+  @Command(
+      name = "backup",
+      description = "Copy the catalog and its objects to a directory or a bucket.")
   static final class Take extends BackupCommands {
     @Override
-    Manifest transfer(LiveCatalog catalog, ObjectStore objects, LongConsumer progress)
+    Manifest transfer(
+        LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
-      return Backup.take(catalog, objects, directory, System.currentTimeMillis(), progress);
+      return Backup.take(catalog, objects, backup, System.currentTimeMillis(), progress);
     }
 
     @Override
@@ -42,10 +45,11 @@ abstract class BackupCommands implements Callable<Integer> {
     @Mixin AssumeStopped assumeStopped;
 
     @Override
-    Manifest transfer(LiveCatalog catalog, ObjectStore objects, LongConsumer progress)
+    Manifest transfer(
+        LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
       return Recovery.restore(
-          catalog, objects, directory, assumeStopped.given, System::currentTimeMillis, progress);
+          catalog, objects, backup, assumeStopped.given, System::currentTimeMillis, progress);
     }
 
     @Override
@@ -59,8 +63,10 @@ abstract class BackupCommands implements Callable<Integer> {
   @Mixin GroupOptions group;
   @Mixin Output output;
 
-  @Parameters(paramLabel = "DIR", description = "The backup's directory.")
-  Path directory;
+  @Parameters(
+      paramLabel = "BACKUP",
+      description = "A directory, or s3://bucket/prefix with a store's options.")
+  String location;
 
   @Option(
       names = "--store",
@@ -72,19 +78,21 @@ abstract class BackupCommands implements Callable<Integer> {
   private long copiedBytes;
   private long notedAt = System.nanoTime();
 
-  abstract Manifest transfer(LiveCatalog catalog, ObjectStore objects, LongConsumer progress)
+  abstract Manifest transfer(
+      LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
       throws IOException;
 
   abstract String done();
 
   @Override
   public final Integer call() throws IOException {
-    if (directory.toString().matches("[a-z][a-z0-9]+:/.*")) {
-      throw Checks.bad("a backup is a directory on this machine, and not a URL");
+    if (location.matches("[a-z][a-z0-9]+:/.*") && !location.startsWith("s3://")) {
+      throw Checks.bad("a backup is a directory on this machine, or s3://bucket/prefix");
     }
     try (Wire wire = group.connect();
-        ObjectStore objects = ObjectStore.openExisting(store)) {
-      report(transfer(new RemoteCatalog(wire, group.coordinators), objects, this::copied));
+        ObjectStore objects = ObjectStore.openExisting(store);
+        BackupLocation backup = BackupLocation.open(location)) {
+      report(transfer(new RemoteCatalog(wire, group.coordinators), objects, backup, this::copied));
     }
     return 0;
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
@@ -99,14 +100,20 @@ class BackupTest {
 
   private Manifest take(LiveCatalog catalog) throws IOException {
     copied.set(0);
-    return Backup.take(catalog, shop.store, backup, NOON, _ -> copied.incrementAndGet());
+    return Backup.take(
+        catalog, shop.store, BackupLocation.of(backup), NOON, _ -> copied.incrementAndGet());
   }
 
   private Shop restore(Shop into, long nowMs) throws IOException {
     copied.set(0);
     Manifest manifest =
         Recovery.restore(
-            into, into.store, backup, false, () -> nowMs, _ -> copied.incrementAndGet());
+            into,
+            into.store,
+            BackupLocation.of(backup),
+            false,
+            () -> nowMs,
+            _ -> copied.incrementAndGet());
     for (StoredObject object : manifest.objects()) {
       assertThat(into.store.read(object)).hasSize((int) object.length());
     }
@@ -348,14 +355,15 @@ class BackupTest {
   void aClusterRestoredFromAnyOtherBackupMayNotReplaceIt() throws IOException {
     Shop staging = cluster("staging");
     staging.create("busy");
-    Backup.take(staging, staging.store, dir.resolve("stranger"), NOON, _ -> {});
-    Backup.take(shop, shop.store, dir.resolve("older"), NOON, _ -> {});
+    Backup.take(staging, staging.store, BackupLocation.of(dir.resolve("stranger")), NOON, _ -> {});
+    Backup.take(shop, shop.store, BackupLocation.of(dir.resolve("older")), NOON, _ -> {});
     shop.seal("busy");
     take(shop);
 
     for (String from : List.of("stranger", "older")) {
       Shop other = cluster("from-" + from);
-      Recovery.restore(other, other.store, dir.resolve(from), false, () -> NOON + 1, _ -> {});
+      Recovery.restore(
+          other, other.store, BackupLocation.of(dir.resolve(from)), false, () -> NOON + 1, _ -> {});
       assertThatThrownBy(() -> take(other)).as(from).hasMessageContaining("would erase");
     }
   }
@@ -401,7 +409,9 @@ class BackupTest {
     Shop fresh = cluster("new");
     try (ObjectStore mistyped = ObjectStore.open(dir.resolve("mistyped").toString())) {
       assertThatThrownBy(
-              () -> Recovery.restore(fresh, mistyped, backup, false, () -> NOON, _ -> {}))
+              () ->
+                  Recovery.restore(
+                      fresh, mistyped, BackupLocation.of(backup), false, () -> NOON, _ -> {}))
           .hasMessageContaining("not the new cluster's store");
       assertThat(mistyped.list(null, 10).files()).isEmpty();
       assertThatThrownBy(() -> restore(new Shop(mistyped), NOON))
@@ -422,7 +432,7 @@ class BackupTest {
   @Test
   void refusesWhatWouldLoseOrMixUpData() throws IOException {
     assertThatIOException()
-        .isThrownBy(() -> Backup.take(shop, shop.store, dir, NOON, _ -> {}))
+        .isThrownBy(() -> Backup.take(shop, shop.store, BackupLocation.of(dir), NOON, _ -> {}))
         .withMessageContaining("neither empty nor");
     assertThatIOException()
         .isThrownBy(() -> restore(cluster("new"), NOON))
@@ -453,7 +463,7 @@ class BackupTest {
     assertThatThrownBy(() -> restore(fresh, NOON)).hasMessageContaining("--assume-stopped");
     assertKeepsItsStore(shop);
 
-    Recovery.restore(fresh, fresh.store, backup, true, () -> NOON, _ -> {});
+    Recovery.restore(fresh, fresh.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
     assertThat(shop.store.tenancy().exchangeNotes(shop.group(), List.of()))
         .containsExactly(Tenancy.EVICTED);
   }
@@ -508,7 +518,8 @@ class BackupTest {
             }
           }
         };
-    Recovery.restore(fresh, fresh.store, backup, false, () -> NOON, fillTheVolume);
+    Recovery.restore(
+        fresh, fresh.store, BackupLocation.of(backup), false, () -> NOON, fillTheVolume);
     assertThat(notes).isRegularFile();
     assertThat(fresh.catalog.collections()).hasSize(2);
   }
@@ -637,7 +648,7 @@ class BackupTest {
     if (trial) {
       heir.running.add(shop.coordinators());
     }
-    Recovery.restore(heir, heir.store, backup, true, () -> NOON, _ -> {});
+    Recovery.restore(heir, heir.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
 
     assertThat(hasBeenTold(heir, EAST)).isEqualTo(!trial);
     assertThat(heir.catalog.directory().cells().orElseThrow().hasReplaced(shop.group()))
@@ -654,7 +665,7 @@ class BackupTest {
     var first = new Cells.Member(CellId.FIRST, List.of(), false, moved);
     trial.running.add(moved);
     trial.reachable.put(EAST.coordinators(), new Cells(EAST.id(), 2, List.of(first, EAST)));
-    Recovery.restore(trial, trial.store, backup, true, () -> NOON, _ -> {});
+    Recovery.restore(trial, trial.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
 
     assertThat(hasBeenTold(trial, EAST)).isFalse();
   }
@@ -691,7 +702,7 @@ class BackupTest {
     Shop heir = cluster("heir");
     heir.running.add(trial.coordinators());
     heir.reachable.put(EAST.coordinators(), listOf(EAST));
-    Recovery.restore(heir, heir.store, backup, true, () -> NOON + 1, _ -> {});
+    Recovery.restore(heir, heir.store, BackupLocation.of(backup), true, () -> NOON + 1, _ -> {});
 
     assertThat(hasBeenTold(heir, EAST)).isTrue();
   }
@@ -711,7 +722,7 @@ class BackupTest {
     trial.running.add(shop.coordinators());
     trial.reachable.put(shop.coordinators(), listOf(EAST));
     trial.reachable.put(EAST.coordinators(), listOf(EAST));
-    Recovery.restore(trial, trial.store, backup, true, () -> nowMs, _ -> {});
+    Recovery.restore(trial, trial.store, BackupLocation.of(backup), true, () -> nowMs, _ -> {});
     return trial;
   }
 
@@ -790,7 +801,9 @@ class BackupTest {
 
       assertThat(
               catchThrowable(
-                  () -> Recovery.restore(fresh, left, backup, false, () -> NOON, _ -> {})))
+                  () ->
+                      Recovery.restore(
+                          fresh, left, BackupLocation.of(backup), false, () -> NOON, _ -> {})))
           .as("a restore into the place that was left")
           .hasMessageContaining("a copy of the new cluster's store");
     }

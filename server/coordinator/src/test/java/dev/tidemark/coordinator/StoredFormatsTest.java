@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.disk.DataDirectory;
@@ -201,7 +202,8 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
     var fresh = new Shop(ObjectStore.open(dir.resolve("new").toString())).markStore();
     CatalogImage empty = fresh.image();
     Path backup = copy(SAMPLES.resolve("backup"), "backup");
-    Recovery.restore(fresh, fresh.store, backup, false, () -> TAKEN_AT_MS, _ -> {});
+    Recovery.restore(
+        fresh, fresh.store, BackupLocation.of(backup), false, () -> TAKEN_AT_MS, _ -> {});
     assertThat(fresh.image().with(empty.provenance()))
         .isEqualTo(Restore.into(empty, shop.image(), Restore.base(TAKEN_AT_MS)));
   }
@@ -218,7 +220,7 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   @EnabledIfSystemProperty(named = "samples", matches = ".+")
   void writeSamples() throws IOException, InterruptedException {
     Path to = Files.createDirectory(Path.of(System.getProperty("samples")));
-    Backup.take(shop, shop.store, to.resolve("backup"), TAKEN_AT_MS, _ -> {});
+    Backup.take(shop, shop.store, BackupLocation.of(to.resolve("backup")), TAKEN_AT_MS, _ -> {});
     try (var directory = new DataDirectory(to.resolve("coordinator"), "c1", List.of("c1"));
         ReplicatedLog log = open(directory, batchesInSnapshot + 1)) {
       for (Batch batch : shop.batches) {

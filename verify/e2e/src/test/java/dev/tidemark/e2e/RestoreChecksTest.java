@@ -23,15 +23,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** A backup or restore that says that it is done has done what was asked. */
 class RestoreChecksTest {
   @Test
-  void aBackupToAUrlIsRefused(@TempDir Path store) throws IOException {
+  void aBackupToAUrlOfAnotherKindIsRefused(@TempDir Path store) throws IOException {
     try (var nobody = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThat(
               Cli.OFFLINE.fails(
                   "backup",
-                  "s3://bucket/backups",
+                  "gs://bucket/backups",
                   "--coordinators=127.0.0.1:" + nobody.getLocalPort(),
                   "--store=" + store))
-          .contains("not a URL");
+          .contains("a directory on this machine, or s3://");
     }
   }
 

@@ -7,12 +7,10 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.model.IndexSettings;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -42,13 +40,14 @@ class S3Test {
   }
 
   @Test
-  void nodesWithEmptyDisksGetEverythingBackFromTheBucketAndSoDoesAnotherFromABackup(
-      @TempDir Path backup) {
+  void nodesWithEmptyDisksGetEverythingBackFromTheBucketAndSoDoesAnotherFromABackup() {
+    String backup = newStore();
     String store = newStore();
     Shop shop;
     try (LocalCluster cluster = Clusters.named("s3").nodes(2).store(store).start();
         TidemarkClient client = Clusters.client(cluster)) {
       shop = new Shop(client, "shop", 2).write(6);
+      cli(cluster, store).ok("backup", backup);
       client.admin().compact("shop");
       client.admin().setIndex("shop", "title", new IndexSettings.Text("english"));
       Eventually.settled(client, "shop");
@@ -58,7 +57,8 @@ class S3Test {
       cluster.startAll();
       shop.write(1).checkWhole(client);
       assertThat(cluster.dir().resolve("store")).doesNotExist();
-      cli(cluster, store).ok("backup", backup);
+      assertThat(cli(cluster, store).json("backup", backup).get("objects").asInt()).isPositive();
+      assertThat(cli(cluster, store).fails("backup", store)).contains("neither empty nor");
     }
 
     String other = newStore();

@@ -12,11 +12,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
-import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,12 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /**
- * Copies a running cluster's catalog and objects to a directory, holding nothing up.
+ * Copies a running cluster's catalog and objects to a {@link BackupLocation}, holding nothing up.
  *
  * <p>Compaction may delete an object before its turn comes. A newer image of the catalog is then
  * taken, and only the collections that are not whole yet are copied from it, so that a busy one
@@ -46,12 +41,8 @@ public final class Backup {
   private static final int MAX_PASSES = 100;
 
   private final ObjectStore store;
-  private final BackupDirectory directory;
+  private final BackupUpdate update;
   private final LongConsumer progress;
-  private final Set<StoredObject> held = ConcurrentHashMap.newKeySet();
-
-  /** A lock for each file, since objects that start at one byte share theirs. */
-  private final Map<Path, Object> turns = new ConcurrentHashMap<>();
 
   /** Each collection whose objects are all held, with its drafts, by its id. */
   private final Map<Long, List<CollectionState>> copied = new HashMap<>();
@@ -59,9 +50,9 @@ public final class Backup {
   /** The keys of the calls about those that they reflect. */
   private final Set<Long> calls = new HashSet<>();
 
-  private Backup(ObjectStore store, BackupDirectory directory, LongConsumer progress) {
+  private Backup(ObjectStore store, BackupUpdate update, LongConsumer progress) {
     this.store = store;
-    this.directory = directory;
+    this.update = update;
     this.progress = progress;
   }
 
@@ -71,22 +62,26 @@ public final class Backup {
    * @param progress is told, from many threads, the size of each object that is copied
    */
   public static Manifest take(
-      LiveCatalog catalog, ObjectStore store, Path to, long unixTimeMs, LongConsumer progress)
+      LiveCatalog catalog,
+      ObjectStore store,
+      BackupLocation to,
+      long unixTimeMs,
+      LongConsumer progress)
       throws IOException {
-    var directory = new BackupDirectory(to);
-    try (var _ = directory.lock()) {
+    try (var _ = BackupUpdate.lock(to)) {
+      var update = new BackupUpdate(to);
       Coordinators coordinators = catalog.coordinators();
       long cluster = coordinators.group();
       CatalogImage first = catalog.image();
-      if (directory.isFinished() && !directory.manifest().isContinuedBy(first, cluster)) {
+      if (update.previous().filter(it -> !it.isContinuedBy(first, cluster)).isPresent()) {
         throw new TidemarkException(
             ErrorCode.CONFLICT,
-            to
-                + " holds the backup of another cluster, or one with changes that this cluster has lost, which this would erase. Back up to another directory");
+            to.volume()
+                + " holds the backup of another cluster, or one with changes that this cluster has lost, which this would erase. Back up to another location");
       }
-      CatalogImage copied = new Backup(store, directory, progress).copy(catalog, first);
+      CatalogImage copied = new Backup(store, update, progress).copy(catalog, first);
       var manifest = new Manifest(copied, unixTimeMs, cluster, coordinators.addresses());
-      directory.commit(manifest);
+      update.commit(manifest);
       return manifest;
     }
   }
@@ -156,33 +151,21 @@ public final class Backup {
   private List<StoredObject> missing(List<CollectionState> collections) {
     return collections.stream()
         .flatMap(state -> FileUse.needed(state).stream())
-        .filter(object -> !held.contains(object))
+        .filter(object -> !update.holds(object))
         .distinct()
         .sorted(Comparator.comparingLong(StoredObject::length))
         .toList();
   }
 
   private boolean fetch(StoredObject object) throws IOException {
-    Path file = directory.path(object);
-    synchronized (turns.computeIfAbsent(file, _ -> new Object())) {
-      if (!directory.holds(object)) {
-        // The previous backup may have a shorter object there, which a failure must leave whole.
-        Path partial =
-            Files.createDirectories(file.getParent()).resolve(file.getFileName() + ".part");
-        try {
-          store.download(object, partial, _ -> {});
-        } catch (LostObjectException _) {
-          return false;
-        }
-        if (Files.exists(file)) {
-          DurableFiles.sync(partial);
-        }
-        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      if (update.add(object, file -> store.download(object, file, _ -> {}))) {
         progress.accept(object.length());
       }
+      return true;
+    } catch (LostObjectException _) {
+      return false;
     }
-    held.add(object);
-    return true;
   }
 
   /** An object that is gone although a later image still uses it was lost, not deleted. */

@@ -26,12 +26,12 @@ import org.slf4j.LoggerFactory;
  * @param own of the cluster that is being restored into
  * @param source that the backup was taken of
  */
-record EarlierRestores(BackupDirectory directory, Tenancy store, Coordinators own, long source) {
+record EarlierRestores(BackupLocation backup, Tenancy store, Coordinators own, long source) {
   private static final Logger LOG = LoggerFactory.getLogger(EarlierRestores.class);
   private static final Pattern NOTE = Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})$");
 
   void requireBelow(long base, CatalogImage live) throws IOException {
-    requireBelow(base, directory.restores(), "backup");
+    requireBelow(base, backup.restores(), "backup");
     requireBelow(base, store.restores(), "store");
     // The list of cells is numbered from the first cell's last restore, and the others keep it.
     CellDirectory.Image cells = live.directory();
@@ -61,19 +61,18 @@ record EarlierRestores(BackupDirectory directory, Tenancy store, Coordinators ow
   /** The clusters that the backup has been restored into. */
   List<Coordinators> heirs() throws IOException {
     var heirs = new LinkedHashSet<Coordinators>();
-    for (String file : directory.restores()) {
+    for (String file : backup.restores()) {
       Matcher note = NOTE.matcher(file);
       if (note.find()) {
         heirs.add(
-            new Coordinators(
-                Long.parseUnsignedLong(note.group(1), 16), directory.addressesIn(file)));
+            new Coordinators(Long.parseUnsignedLong(note.group(1), 16), backup.addressesIn(file)));
       }
     }
     return List.copyOf(heirs);
   }
 
   void noteInBackup(long base) throws IOException {
-    directory.addRestore(note(base), own.addresses());
+    backup.addRestore(note(base), own.addresses());
   }
 
   /** From then on, the source's files in the store no longer show that it is the source's. */

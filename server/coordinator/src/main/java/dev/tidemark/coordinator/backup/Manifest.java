@@ -7,7 +7,9 @@ import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.Volume;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,11 +22,26 @@ import org.jspecify.annotations.Nullable;
  * @param takenAtMs the Unix time at which it began. It has every change saved before then.
  * @param cluster of which it was taken. Format 1 does not say.
  * @param addresses of that cluster's coordinators. Formats 1 to 3 have none.
+ * @param tags the {@link Volume.Listed#tag} that each file had when it was known to be sound
  */
 public record Manifest(
-    CatalogImage catalog, long takenAtMs, @Nullable Long cluster, List<String> addresses) {
+    CatalogImage catalog,
+    long takenAtMs,
+    @Nullable Long cluster,
+    List<String> addresses,
+    Map<String, String> tags) {
   public Manifest {
     addresses = Objects.requireNonNullElse(addresses, List.of());
+    tags = Objects.requireNonNullElse(tags, Map.of());
+  }
+
+  public Manifest(
+      CatalogImage catalog, long takenAtMs, @Nullable Long cluster, List<String> addresses) {
+    this(catalog, takenAtMs, cluster, addresses, Map.of());
+  }
+
+  Manifest with(Map<String, String> fileTags) {
+    return new Manifest(catalog, takenAtMs, cluster, addresses, fileTags);
   }
 
   Coordinators coordinators() {

@@ -8,14 +8,9 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
-import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
+import dev.tidemark.store.TemporaryFile;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,12 +24,12 @@ import java.util.stream.Collectors;
 /** Restores a backup into a new, running cluster: objects, then catalog. */
 public final class Recovery {
   private final ObjectStore store;
-  private final BackupDirectory directory;
+  private final BackupLocation backup;
   private final LongConsumer progress;
 
-  private Recovery(ObjectStore store, BackupDirectory directory, LongConsumer progress) {
+  private Recovery(ObjectStore store, BackupLocation backup, LongConsumer progress) {
     this.store = store;
-    this.directory = directory;
+    this.backup = backup;
     this.progress = progress;
   }
 
@@ -48,13 +43,12 @@ public final class Recovery {
   public static Manifest restore(
       LiveCatalog catalog,
       ObjectStore store,
-      Path from,
+      BackupLocation from,
       boolean assumeStopped,
       LongSupplier unixTimeMs,
       LongConsumer progress)
       throws IOException {
-    var directory = new BackupDirectory(from);
-    Manifest manifest = directory.manifest();
+    Manifest manifest = from.manifest();
     if (unixTimeMs.getAsLong() < manifest.takenAtMs()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "this machine's clock is behind the time of the backup");
@@ -68,8 +62,7 @@ public final class Recovery {
     Coordinators own = catalog.coordinators();
     long cluster = own.group();
     requireOwn(catalog, store, new StoreId(cluster, live.provenance().store()));
-    var earlier =
-        new EarlierRestores(directory, store.tenancy(), own, manifest.coordinators().group());
+    var earlier = new EarlierRestores(from, store.tenancy(), own, manifest.coordinators().group());
     long base = Restore.base(unixTimeMs.getAsLong());
     earlier.requireBelow(base, live);
     var succession = new Succession(catalog, cluster, store, assumeStopped);
@@ -79,15 +72,15 @@ public final class Recovery {
     Set<Long> tenants = succession.tenants(manifest);
     Collection<List<StoredObject>> files =
         manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
-    var recovery = new Recovery(store, directory, progress);
+    var recovery = new Recovery(store, from, progress);
     if (!tenants.isEmpty()) {
       // The old cluster may be all that is left if the backup is damaged.
-      requireUndamaged(Transfers.run(files, recovery::has));
+      from.requireUndamaged(Transfers.run(files, recovery::has));
     }
     earlier.noteInBackup(base); // Its volume may be full, so this comes before anything is taken.
     succession.evict(tenants);
     earlier.noteInStore(base);
-    requireUndamaged(Transfers.run(files, recovery::put));
+    from.requireUndamaged(Transfers.run(files, recovery::put));
     CatalogImage placed = place.take(catalog.image());
     catalog.restore(
         placed,
@@ -99,8 +92,7 @@ public final class Recovery {
   }
 
   /** The catalog would otherwise name files that its nodes cannot find, and take no second try. */
-  private static void requireOwn(LiveCatalog catalog, ObjectStore store, StoreId id)
-      throws IOException {
+  static void requireOwn(LiveCatalog catalog, ObjectStore store, StoreId id) throws IOException {
     if (id.mark() == 0) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
@@ -123,7 +115,7 @@ public final class Recovery {
   /** Whether the backup or the store has each of one file's objects. It changes nothing. */
   private boolean has(List<StoredObject> objects) throws IOException {
     for (StoredObject object : objects) {
-      if (!directory.holds(object) && lossOf(object).isPresent()) {
+      if (!backup.holds(object) && lossOf(object).isPresent()) {
         return false;
       }
     }
@@ -139,48 +131,27 @@ public final class Recovery {
     }
   }
 
-  private static void requireUndamaged(List<List<StoredObject>> damaged) throws IOException {
-    if (!damaged.isEmpty()) {
-      throw new IOException(
-          "the backup is damaged: %d of its files, such as %s, are missing or fail their checksums"
-              .formatted(damaged.size(), damaged.getFirst().getFirst().file()));
-    }
-  }
-
   /** Puts one file's objects in the store, unless they are there. False if the backup lacks one. */
   private boolean put(List<StoredObject> objects) throws IOException {
     var lost = new HashMap<StoredObject, LostObjectException.Reason>();
     for (StoredObject object : objects) {
       lossOf(object).ifPresent(reason -> lost.put(object, reason));
-      if (lost.containsKey(object) && !directory.holds(object)) {
+      if (lost.containsKey(object) && !backup.holds(object)) {
         return false;
       }
     }
     if (Collections.frequency(lost.values(), LostObjectException.Reason.MISSING)
         == objects.size()) {
-      putWhole(objects);
+      backup.copyFile(objects, store, objects.getFirst().file());
     } else {
       for (StoredObject object : lost.keySet()) {
-        store.restore(object, directory.path(object));
+        try (var copy = new TemporaryFile()) {
+          backup.download(object, copy.path());
+          store.restore(object, copy.path());
+        }
       }
     }
     lost.keySet().forEach(object -> progress.accept(object.length()));
     return true;
-  }
-
-  /** Rebuilds the file, with zeros where it had objects that are no longer used. */
-  private void putWhole(List<StoredObject> objects) throws IOException {
-    Path whole = Files.createTempFile("tidemark-restore", null);
-    try {
-      try (FileChannel out = FileChannel.open(whole, StandardOpenOption.WRITE)) {
-        for (StoredObject object : objects) {
-          Files.copy(
-              directory.path(object), Channels.newOutputStream(out.position(object.offset())));
-        }
-      }
-      store.put(objects.getFirst().file(), Payload.of(whole));
-    } finally {
-      Files.delete(whole);
-    }
   }
 }

@@ -188,7 +188,11 @@ final class HedgedBackend implements Backend {
 
   @Override
   public List<String> list(String folder, String after, int limit) throws IOException {
-    return lists.runPatiently(folder, () -> backend.list(folder, after, limit));
+    return listing(folder, () -> backend.list(folder, after, limit));
+  }
+
+  <T> T listing(String folder, Hedger.Attempt<T> request) throws IOException {
+    return lists.runPatiently(folder, request);
   }
 
   @Override

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -16,6 +18,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A prefix of an S3 bucket. */
 final class S3Backend implements Backend {
@@ -116,6 +119,24 @@ final class S3Backend implements Backend {
 
   @Override
   public List<String> list(String folder, String after, int limit) throws IOException {
+    return page(folder, after, limit).stream().map(this::keyOf).toList();
+  }
+
+  /** As {@link #list}, with each file's length and ETag. */
+  SortedMap<String, Volume.Listed> describe(String folder, String after, int limit)
+      throws IOException {
+    var files = new TreeMap<String, Volume.Listed>();
+    for (S3Object file : page(folder, after, limit)) {
+      files.put(keyOf(file), new Volume.Listed(file.size(), Objects.toString(file.eTag(), "")));
+    }
+    return files;
+  }
+
+  private String keyOf(S3Object file) {
+    return file.key().substring(prefix.length());
+  }
+
+  private List<S3Object> page(String folder, String after, int limit) throws IOException {
     try {
       // A page may be short without being the last, so the paginator fills the list.
       return Interruptible.call(
@@ -131,7 +152,6 @@ final class S3Backend implements Backend {
                   .contents()
                   .stream()
                   .limit(limit)
-                  .map(object -> object.key().substring(prefix.length()))
                   .toList());
     } catch (SdkException | UncheckedIOException e) {
       throw failure(location, "list files", e);

@@ -34,12 +34,15 @@ public final class UnfinishedUploads {
 
   /** Deletes the parts of those for files that nobody can use any more, and of very old ones. */
   public void abort(Collection<String> unusedFiles) throws IOException {
-    Instant cutoff = Instant.now().minus(ABANDONED);
     for (Upload upload : uploads) {
-      if (unusedFiles.contains(fileOf(upload)) || upload.begun().isBefore(cutoff)) {
+      if (unusedFiles.contains(fileOf(upload)) || isAbandoned(upload)) {
         store.abort(upload);
       }
     }
+  }
+
+  static boolean isAbandoned(Upload upload) {
+    return upload.begun().isBefore(Instant.now().minus(ABANDONED));
   }
 
   private static String fileOf(Upload upload) {
