@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -220,12 +221,30 @@ final class Cluster {
 
   /** The nodes that take copies, emptiest first. */
   List<NodePlan> byFill() {
+    return byFill(0);
+  }
+
+  /**
+   * The same once each empty copy has grown to the usual size, and with full nodes last. By their
+   * bytes alone, all collections that were created together went to the two emptiest nodes ({@code
+   * NewCollectionsTest}).
+   */
+  List<NodePlan> byFillOnceGrown() {
+    long bytes = nodes().stream().mapToLong(NodePlan::planned).sum();
+    long grown =
+        nodes().stream().mapToLong(node -> node.collectionCount() - node.total().empty()).sum();
+    return byFill(Math.max(NodePlan.EMPTY_BYTES, bytes / Math.max(1, grown))).stream()
+        .sorted(Comparator.comparing(node -> node.inHeadroom() > 0))
+        .toList();
+  }
+
+  private List<NodePlan> byFill(long perEmptyCopy) {
     record Ranked(NodePlan node, double fill) {}
+    ToLongFunction<NodePlan> bytes =
+        node -> node.planned() + node.total().extra() + perEmptyCopy * node.total().empty();
     return nodes().stream()
         .filter(this::takesCopies)
-        .map(
-            node ->
-                new Ranked(node, (double) (node.planned() + node.total().extra()) / node.budget()))
+        .map(node -> new Ranked(node, (double) bytes.applyAsLong(node) / node.budget()))
         .sorted(
             Comparator.comparingDouble(Ranked::fill)
                 .thenComparingInt(each -> each.node().collectionCount()))

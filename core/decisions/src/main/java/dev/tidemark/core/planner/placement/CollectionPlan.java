@@ -163,13 +163,18 @@ final class CollectionPlan {
     return Math.max(saved(shards), view.expectedBytes() * shards.size() / spec().shards());
   }
 
+  /** Whether it has next to nothing, and nothing says how large it will be. */
+  boolean isEmpty() {
+    return planned(spec().allShards()) < NodePlan.EMPTY_BYTES;
+  }
+
   /** What it puts on a node. */
   NodePlan.Booking bookingOn(NodePlan node) {
     ShardSet served = servedOn(node);
     ShardSet held = heldOn(node);
     int incoming = served.isEmpty() || inSyncOn(node).containsAll(served) ? 0 : 1;
     if (!served.isEmpty() && askedOn(node).isEmpty()) {
-      return new NodePlan.Booking(0, 0, 0, 0, saved(held), incoming);
+      return new NodePlan.Booking(0, 0, 0, 0, saved(held), incoming, 0);
     }
     return new NodePlan.Booking(
         saved(held),
@@ -177,7 +182,8 @@ final class CollectionPlan {
         saved(held) - saved(served),
         planned(served) - saved(served),
         0,
-        incoming);
+        incoming,
+        isEmpty() ? 1 : 0);
   }
 
   /**

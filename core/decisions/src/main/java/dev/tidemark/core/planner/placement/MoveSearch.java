@@ -176,7 +176,11 @@ final class MoveSearch {
     if (to != null && !(from != null && collection.isCrampedOn(from) && move.goesBack())) {
       addNode(change, to, collection.servedOn(to).union(move.shards()));
     }
-    long budget = Objects.requireNonNull(to == null ? from : to).budget();
+    // Where nothing else has a price, the smallest node would always be the cheapest.
+    long budget =
+        rules.weigh(collection.spec().allShards()) == 0
+            ? 1
+            : Objects.requireNonNull(to == null ? from : to).budget();
     int parts = serving.size() - collection.serving().size();
     change.add(Cost.Term.IMBALANCE, Cost.PRICE_OF_A_PART * budget * parts);
     return change;

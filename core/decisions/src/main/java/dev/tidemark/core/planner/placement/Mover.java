@@ -105,7 +105,8 @@ final class Mover {
    * ones, so the emptiest on other machines and the roomiest are tried too ({@code MoveRulesTest}).
    */
   private List<NodePlan> targets(CollectionPlan collection, Room room) {
-    List<NodePlan> open = cluster.byFill().stream().filter(it -> it.canServe(collection)).toList();
+    List<NodePlan> byFill = collection.isEmpty() ? cluster.byFillOnceGrown() : cluster.byFill();
+    List<NodePlan> open = byFill.stream().filter(it -> it.canServe(collection)).toList();
     List<NodePlan> own = collection.placement().all().stream().map(cluster::node).toList();
     Set<String> machines = own.stream().map(Domain.MACHINE::of).collect(Collectors.toSet());
     var targets = new LinkedHashSet<>(Cluster.firstOfEachZone(open, _ -> true));

@@ -21,9 +21,11 @@ final class NodePlan {
    * @param expected what its copies are expected to grow by
    * @param extra the bytes of copies beyond those asked for
    * @param incoming how many of its copies are still being loaded
+   * @param empty how many of its copies have next to nothing yet
    */
-  record Booking(long kept, long refused, long leaving, long expected, long extra, int incoming) {
-    static final Booking NONE = new Booking(0, 0, 0, 0, 0, 0);
+  record Booking(
+      long kept, long refused, long leaving, long expected, long extra, int incoming, int empty) {
+    static final Booking NONE = new Booking(0, 0, 0, 0, 0, 0, 0);
 
     Booking plus(Booking other, int sign) {
       return new Booking(
@@ -32,12 +34,16 @@ final class NodePlan {
           leaving + sign * other.leaving,
           expected + sign * other.expected,
           extra + sign * other.extra,
-          incoming + sign * other.incoming);
+          incoming + sign * other.incoming,
+          empty + sign * other.empty);
     }
   }
 
   /** How many copies a node loads at once. This is the one budget of moves. */
   private static final int MAX_INCOMING = 4;
+
+  /** A copy counts as empty while it has less than this. */
+  static final long EMPTY_BYTES = 32 << 10;
 
   private final Map<CollectionPlan, Booking> bookings = new LinkedHashMap<>();
 
