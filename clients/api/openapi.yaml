@@ -19,6 +19,9 @@ paths:
       summary: List the collections that the token covers
       security: [{token: [monitor]}, {token: [search]}, {token: [write]}, {token: [admin]}]
       parameters:
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/cursor'
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 20000}}
         - $ref: '#/components/parameters/allow_partial'
       responses:
         '200':
@@ -26,6 +29,25 @@ paths:
           content:
             application/json:
               schema: {$ref: '#/components/schemas/CollectionList'}
+        default: {$ref: '#/components/responses/Error'}
+
+  /v1/usage:
+    get:
+      operationId: usage
+      tags: [Collections]
+      summary: List what each collection that the token covers has used
+      security: [{token: [monitor]}, {token: [search]}, {token: [write]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/cursor'
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}}
+        - $ref: '#/components/parameters/allow_partial'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/UsageList'}
         default: {$ref: '#/components/responses/Error'}
 
   /v1/collections/{collection}:
@@ -1143,6 +1165,8 @@ components:
     draft: {name: draft, in: path, required: true, schema: {type: string}, example: nightly}
     collection: {name: collection, in: path, required: true, schema: {$ref: '#/components/schemas/CollectionName'}}
     field: {name: field, in: path, required: true, schema: {type: string}}
+    prefix: {name: prefix, in: query, description: Only names that begin so., schema: {type: string}}
+    cursor: {name: cursor, in: query, description: That of the page before., schema: {type: string}}
     version:
       name: version
       in: path
@@ -1823,6 +1847,32 @@ components:
       properties:
         collections: {type: array, items: {$ref: '#/components/schemas/CollectionSummary'}}
         unreachable: {$ref: '#/components/schemas/Unreachable'}
+        cursor: {type: string, description: Asks for the next page. The last has none.}
+
+    UsageList:
+      type: object
+      required: [collections]
+      properties:
+        collections: {type: array, items: {$ref: '#/components/schemas/CollectionUsage'}}
+        unreachable: {$ref: '#/components/schemas/Unreachable'}
+        cursor: {type: string, description: Asks for the next page. The last has none.}
+
+    CollectionUsage:
+      type: object
+      description: >-
+        Of a collection and its drafts. The counts are totals since its creation, which outlast
+        restarts and failovers. The sizes are those of the moment.
+      required: [name, id, searches, writes, written_rows, cpu_micros, memory_bytes, store_bytes]
+      properties:
+        name: {type: string}
+        id: {type: integer, description: The counts begin again with each new id.}
+        searches: {type: integer, description: Those that were answered. It lags by up to 5 s.}
+        writes: {type: integer, description: Those that were saved. A repeat does not count.}
+        written_rows: {type: integer, description: The lines of those writes.}
+        cpu_micros: {type: integer, description: What the built-in engine's searches took on query nodes.}
+        memory_bytes: {type: integer, description: The current version on all copies that are up.}
+        store_bytes: {type: integer, description: The objects that it and its checkpoints need.}
+        cell: {type: string}
 
     Problem:
       type: object

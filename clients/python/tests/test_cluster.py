@@ -65,6 +65,11 @@ class ClusterTest(unittest.TestCase):
         both = self.client.searches(self.name, [{"query": "tabel"}, {"text": "chair"}])
         self.assertEqual([answer["total"] for answer in both], [25, 0])
 
+    def test_lists_collections_and_their_usage(self) -> None:
+        self.client.write(self.name, [{"id": "a"}, {"id": "b"}])
+        self.assertEqual([each["name"] for each in self.client.collections(self.name)], [self.name])
+        self.assertEqual([each["written_rows"] for each in self.client.usage(self.name)], [2])
+
     def test_an_unknown_node_is_not_stoppable(self) -> None:
         self.assertEqual(self.client.stoppable(["none", "nor/this"]), [])
 

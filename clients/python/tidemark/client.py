@@ -7,7 +7,7 @@ import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, cast
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from .attempts import WRITE_TOKEN, Call
 from .errors import TidemarkError
@@ -181,6 +181,14 @@ class Tidemark:
     def status(self, collection: str) -> Json:
         return self.call("GET", _path(collection))
 
+    def collections(self, prefix: str = "") -> Iterator[Json]:
+        """The collections whose names begin with `prefix`, from every page."""
+        return self._listed("/v1/collections", prefix)
+
+    def usage(self, prefix: str = "") -> Iterator[Json]:
+        """What each of those has used since it was created, and its sizes now."""
+        return self._listed("/v1/usage", prefix)
+
     def trace(self, collection: str, change: int) -> Json:
         """Where a recent or slow write spent its time."""
         return self.call("GET", _path(collection, "changes", str(change)))
@@ -213,6 +221,14 @@ class Tidemark:
 
     def seen_version(self, collection: str) -> int:
         return self._seen_of(collection).newest
+
+    def _listed(self, path: str, prefix: str) -> Iterator[Json]:
+        cursor: str | None = ""
+        while cursor is not None:
+            query = urlencode({"limit": 5000, "prefix": prefix, "cursor": cursor})
+            page = self.call("GET", f"{path}?{query}")
+            yield from page["collections"]
+            cursor = page.get("cursor")
 
     def _seen_of(self, collection: str) -> SeenVersion:
         return self._seen.setdefault(collection, SeenVersion(self._transport.lock))

@@ -317,8 +317,29 @@ export class Tidemark {
     return (await this.#call<Schemas["Saved"]>("POST", path, { checkpoint })).change;
   }
 
-  async collections(): Promise<Schemas["CollectionSummary"][]> {
-    return (await this.#call<Schemas["CollectionList"]>("GET", "/v1/collections")).collections;
+  /** The collections whose names begin with `prefix`, from every page. */
+  async collections(prefix = ""): Promise<Schemas["CollectionSummary"][]> {
+    return this.#listed("/v1/collections", prefix);
+  }
+
+  /** What each of those has used since it was created, and its sizes now. */
+  async usage(prefix = ""): Promise<Schemas["CollectionUsage"][]> {
+    return this.#listed("/v1/usage", prefix);
+  }
+
+  async #listed<Line>(path: string, prefix: string): Promise<Line[]> {
+    const pages: Line[][] = [];
+    let cursor: string | undefined = "";
+    while (cursor !== undefined) {
+      const query: string = new URLSearchParams({ limit: "5000", prefix, cursor }).toString();
+      const page = await this.#call<{ collections: Line[]; cursor?: string }>(
+        "GET",
+        `${path}?${query}`,
+      );
+      pages.push(page.collections);
+      cursor = page.cursor;
+    }
+    return pages.flat();
   }
 
   async nodes(): Promise<Schemas["NodeStatus"][]> {

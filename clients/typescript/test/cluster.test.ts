@@ -23,6 +23,7 @@ test("writes, searches and pages on a real cluster, and outlives a node", async 
   await client.write<Product>("shop", rows);
   const change = await client.write<Product>("shop", [{ id: "p0", _delete: true }]);
 
+  assert.equal((await client.usage("sho"))[0]?.written_rows, 26);
   assert.deepEqual(await client.stoppable(["none", "nor/this"]), []);
   assert.equal((await client.finalizeUpgrade()).level, (await client.upgradeStatus()).level);
 

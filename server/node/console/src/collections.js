@@ -31,7 +31,7 @@ export const byUrgency = (collections) =>
  * @param {string} chosen
  */
 export function collectionsView(collections, filter, chosen) {
-  if (collections.length === 0)
+  if (collections.length === 0 && !filter)
     return [quiet("No collections yet. Create one with tidemark import.")];
   const matching = collections.filter(
     (each) =>

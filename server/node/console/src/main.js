@@ -8,6 +8,7 @@ import { Feed, NO_ANSWER, ask, forgetToken, hasToken, useToken } from "./feed.js
 import { PLOT_MS, freshnessView, keyOf, slowView, traceView } from "./freshness.js";
 import { healthView } from "./health.js";
 import { nodesView } from "./nodes.js";
+import { Pager } from "./pager.js";
 import { quiet } from "./parts.js";
 import { rowsSearch, rowsView } from "./rows.js";
 
@@ -17,13 +18,14 @@ const query = find("#query", HTMLInputElement);
 const signIn = find("#sign-in", HTMLFormElement);
 const signOut = find("#sign-out", HTMLButtonElement);
 const trace = find("#trace", HTMLDialogElement);
+const pager = new Pager(collectionFilter, () => void collections.refresh());
 
 /** @type {Feed<Schemas["ClusterStatus"]>} */
 const cluster = new Feed(() => "v1/cluster", 1000, drawCluster);
 /** @type {Feed<Schemas["SlowChanges"]>} */
 const slow = new Feed(() => "v1/changes/slow", 2000, drawSlow);
 /** @type {Feed<Schemas["CollectionList"]>} */
-const collections = new Feed(() => "v1/collections", 1000, drawCollections);
+const collections = new Feed(() => `v1/collections?${pager.query()}`, 1000, drawCollections);
 /** @type {Feed<Schemas["NodeList"]>} */
 const nodes = new Feed(() => "v1/nodes", 1000, drawNodes);
 /** @type {Feed<Schemas["CollectionStatus"]>} */
@@ -112,6 +114,7 @@ function drawEditions() {
 const typed = (input) => input.value.trim().toLowerCase();
 
 function drawCollections() {
+  pager.arrived(collections.value?.cursor);
   chosen ||= byUrgency(collections.value?.collections ?? [])[0]?.name ?? "";
   draw("#collections", collections, (list) =>
     collectionsView(byUrgency(list.collections), typed(collectionFilter), owner()),

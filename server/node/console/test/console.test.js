@@ -77,7 +77,7 @@ test("the chosen collection stays when another becomes more urgent", async (t) =
   const [sample] = await client.collections();
   let order = ["one", "two"];
   const page = await strictPage(t, browser, url);
-  await page.route("/v1/collections", (route) => {
+  await page.route(/\/v1\/collections\?/, (route) => {
     const collections = order.map((name, i) => ({
       ...sample,
       name,
@@ -154,7 +154,7 @@ test("1,200 collections and 300 nodes stay usable, and their text stays text", a
     budget_bytes: 1000,
   }));
   const page = await strictPage(t, browser, url);
-  await page.route("/v1/collections", (route) => route.fulfill({ json: { collections } }));
+  await page.route(/\/v1\/collections\?/, (route) => route.fulfill({ json: { collections } }));
   await page.route("/v1/nodes", (route) => route.fulfill({ json: { nodes } }));
   await page.route("/v1/cluster", (route) =>
     route.fulfill({ json: { ...status, nodes_up: 300, collections: 1200, health } }),
@@ -180,6 +180,26 @@ test("1,200 collections and 300 nodes stay usable, and their text stays text", a
   await page.getByLabel("Filter nodes").fill("zone-2");
   assert.equal(await page.locator("#collections tbody tr").count(), 11);
   assert.equal(await page.locator(".nodes > li").count(), 100);
+});
+
+test("pages and a prefix reach the collections beyond the first page", async (t) => {
+  await Promise.all([fill("paged-a"), fill("paged-b")]);
+  const page = await strictPage(t, browser, url);
+  await page.route(/\/v1\/collections\?/, (route) =>
+    route.continue({ url: route.request().url().replace("limit=2000", "limit=1") }),
+  );
+  /** @param {string} name */
+  const listed = (name) => page.locator("#collections tbody a", { hasText: name }).waitFor();
+  await page.goto("/");
+  await page.getByRole("button", { name: "Next" }).waitFor();
+
+  await page.getByLabel("Filter collections").fill("paged-");
+  await listed("paged-a");
+  await page.getByRole("button", { name: "Next" }).click();
+  await listed("paged-b");
+  assert.ok(await page.getByRole("button", { name: "Next" }).isDisabled());
+  await page.getByRole("button", { name: "Previous" }).click();
+  await listed("paged-a");
 });
 
 test("a draft can be opened, and automatic checkpoints push out no named one", async (t) => {

@@ -83,7 +83,7 @@ test("a collection whose cell does not answer is not called settled", async (t) 
   await page.route("/v1/collections/shop", (route) => route.fulfill({ json: status }));
   await page.waitForResponse("**/v1/collections/shop");
   const unreachable = [{ cell: "east", reason: "no leader" }];
-  await page.route("/v1/collections", (route) =>
+  await page.route(/\/v1\/collections\?/, (route) =>
     route.fulfill({ json: { collections: [], unreachable } }),
   );
   await page.locator("#collection .title .badge", { hasText: "unknown" }).waitFor();

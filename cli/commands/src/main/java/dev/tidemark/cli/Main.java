@@ -47,6 +47,7 @@ public final class Main {
           SearchCommand.class,
           DeleteCommand.class,
           StatusCommand.class,
+          UsageCommand.class,
           ExplainCommand.class,
           CompactCommand.class,
           FieldCommand.class,

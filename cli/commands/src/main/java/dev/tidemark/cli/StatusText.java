@@ -227,7 +227,7 @@ final class StatusText {
     return "%s\n  (%s)\n  What would help: %s".formatted(wait.message(), facts, wait.remedy());
   }
 
-  private static String inCell(String name, @Nullable String cell) {
+  static String inCell(String name, @Nullable String cell) {
     return cell == null ? name : name + " (" + cell + ")";
   }
 

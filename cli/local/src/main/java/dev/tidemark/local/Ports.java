@@ -16,12 +16,13 @@ import java.util.stream.IntStream;
 /**
  * Finds free loopback ports. They lie below the range that kernels use for outgoing connections,
  * one of which could otherwise take a process's port while it is down. In some sandboxes that range
- * starts as low as 16,384.
+ * starts as low as 16,384. The properties {@code tidemark.ports.first} and {@code
+ * tidemark.ports.count} choose another range.
  */
 public final class Ports {
-  private static final int FIRST = 10_240;
-  private static final int BLOCKS = 61;
   private static final int BLOCK_PORTS = 100;
+  private static final int FIRST = Integer.getInteger("tidemark.ports.first", 10_240);
+  private static final int BLOCKS = Integer.getInteger("tidemark.ports.count", 6_100) / BLOCK_PORTS;
 
   /**
    * Each holds the first port of a block until this JVM ends. Other JVMs then leave the whole block

@@ -73,5 +73,8 @@ public final class Limits {
   /** A longer timeout counts as this one. */
   public static final int MAX_TIMEOUT_MS = 120_000;
 
+  /** The most collections on one page of a listing. */
+  public static final int MAX_LISTED = 20_000;
+
   private Limits() {}
 }

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
+import dev.tidemark.api.CollectionPage;
 import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftList;
@@ -17,6 +18,7 @@ import dev.tidemark.api.PublishResponse;
 import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.SynonymsRequest;
+import dev.tidemark.api.UsageList;
 import dev.tidemark.api.VersionListing;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.model.BuildRules;
@@ -29,6 +31,7 @@ import dev.tidemark.model.status.CheckpointList;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.CollectionUsage;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.model.status.UpgradeStatus;
@@ -36,12 +39,17 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that define collections and look after the cluster. */
 public final class Admin {
+  private static final int PAGE = 5_000;
+
   private final Calls calls;
   private final Consumer<String> forget;
 
@@ -184,15 +192,55 @@ public final class Admin {
         method, Calls.collectionPath(collection) + rest, body, CollectionStatus.class);
   }
 
+  /** All of them, by name. */
   public List<CollectionSummary> collections() {
-    return calls.get("/v1/collections", CollectionList.class).collections();
+    return collections("").toList();
+  }
+
+  /** Those whose names begin so. Pages are fetched as the stream is read. */
+  public Stream<CollectionSummary> collections(String prefix) {
+    return lines("/v1/collections", prefix, CollectionList.class);
+  }
+
+  /** Like {@link #collections(String)}, for what each has used. */
+  public Stream<CollectionUsage> usage(String prefix) {
+    return lines("/v1/usage", prefix, UsageList.class);
+  }
+
+  private <T> Stream<T> lines(String path, String prefix, Class<? extends CollectionPage<T>> type) {
+    return Admin.<T>pages(path, prefix, target -> calls.get(target, type))
+        .flatMap(page -> page.collections().stream());
+  }
+
+  private static <T> Stream<CollectionPage<T>> pages(
+      String path, String prefix, Function<String, CollectionPage<T>> get) {
+    String target =
+        "%s?limit=%s&prefix=%s&cursor="
+            .formatted(path, PAGE, URLEncoder.encode(prefix, StandardCharsets.UTF_8));
+    return Stream.iterate(
+            Optional.of(get.apply(target)),
+            Optional::isPresent,
+            page ->
+                page.map(CollectionPage::cursor)
+                    .map(
+                        cursor ->
+                            get.apply(target + URLEncoder.encode(cursor, StandardCharsets.UTF_8))))
+        .map(Optional::orElseThrow);
   }
 
   /**
-   * Like {@link #collections}, but it names a cell that does not answer, and does not wait for it.
+   * Like {@link #collections()}, but it names a cell that does not answer, and does not wait for
+   * it.
    */
   public CollectionList reachableCollections() {
-    return partial("/v1/collections", CollectionList.class);
+    List<CollectionPage<CollectionSummary>> all =
+        Admin.<CollectionSummary>pages(
+                "/v1/collections", "", target -> partial(target, CollectionList.class))
+            .toList();
+    return new CollectionList(
+        all.stream().flatMap(page -> page.collections().stream()).toList(),
+        all.stream().flatMap(page -> page.unreachable().stream()).distinct().toList(),
+        null);
   }
 
   /** Like {@link #reachableCollections}, for {@link #nodes}. */

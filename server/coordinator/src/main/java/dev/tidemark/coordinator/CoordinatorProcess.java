@@ -380,6 +380,13 @@ public final class CoordinatorProcess implements AutoCloseable {
       return answer;
     }
 
+    private CompletableFuture<Call.Summaries> summaries(Call<Call.Summaries> list) {
+      return fence
+          .guard(list, () -> inbox.call(list))
+          .thenCombineAsync(
+              tracer.lastMinute(), (all, recent) -> health.writes().addTo(recent.addTo(all)));
+    }
+
     private <R> CompletableFuture<R> answer(Call<R> call) {
       Class<R> type = call.replyType();
       return switch (call) {
@@ -388,12 +395,8 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .call(cluster)
                 .thenCombineAsync(
                     tracer.lastMinute(), (s, recent) -> type.cast(withMembers(s, recent)));
-        case Call.ListCollections list ->
-            fence
-                .guard(list, () -> inbox.call(list))
-                .thenCombineAsync(
-                    tracer.lastMinute(),
-                    (all, recent) -> type.cast(health.writes().addTo(recent.addTo(all))));
+        case Call.ListCollections list -> summaries(list).thenApply(type::cast);
+        case Call.ListActive list -> summaries(list).thenApply(type::cast);
         case Call.Append append ->
             fence.guard(
                 call,

@@ -28,6 +28,7 @@ import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.Handlers;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.PutBack;
 import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.StampQuestion;
@@ -35,6 +36,7 @@ import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +58,7 @@ public final class NodeProcess implements AutoCloseable {
   private final ShardServer shards;
   private final HttpServer http;
   private final String url;
+  private final UsageReporter usage;
 
   /** Starts a node, which joins the cluster as soon as a coordinator leads. */
   public static NodeProcess start(NodeConfig config) throws IOException {
@@ -137,6 +140,19 @@ public final class NodeProcess implements AutoCloseable {
         Objects.requireNonNullElse(
             config.url(), scheme + Addresses.format(config.http().host(), http.port()));
     shell.start(address, url);
+    usage =
+        new UsageReporter(
+            config.id(),
+            System.currentTimeMillis(),
+            shell.keeper.usage(),
+            report -> shell.link.call(report, CALL_TIMEOUT_MS));
+    var _ =
+        Periodic.schedule(
+            wire.eventLoop(),
+            usage::report,
+            UsageReporter.PERIOD_MS,
+            UsageReporter.PERIOD_MS,
+            TimeUnit.MILLISECONDS);
     wire.health().watchReadiness(() -> service.whyShutOut().or(service::whyNotReady).isEmpty());
     LOG.info("Node {} serves clients at {} and other nodes at {}", config.id(), url, address);
   }
@@ -178,6 +194,7 @@ public final class NodeProcess implements AutoCloseable {
     shell.post(shell.keeper::beginStopping);
     try {
       http.drain();
+      usage.finish();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

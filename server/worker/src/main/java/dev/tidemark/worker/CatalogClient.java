@@ -1,11 +1,13 @@
 package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.NamePage;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class CatalogClient {
   /** Long enough to ride out a failover. */
   private static final long CALL_MS = 10_000;
+
+  private static final int PAGE = 2_000;
+  private static final int BATCH_SEGMENTS = 1_000;
 
   private final CoordinatorLink link;
 
@@ -31,15 +36,29 @@ final class CatalogClient {
     return Failures.await(ask(call));
   }
 
-  List<String> collections() {
-    return call(new Call.ListCollections()).collections().stream()
-        .map(CollectionSummary::name)
-        .toList();
+  /** Every collection's name, in batches whose objects are few enough for one reply. */
+  List<List<String>> collections() {
+    var batches = new ArrayList<List<String>>();
+    long segments = BATCH_SEGMENTS;
+    List<CollectionSummary> page;
+    do {
+      String after = batches.isEmpty() ? "" : batches.getLast().getLast();
+      page = call(new Call.ListCollections(NamePage.after(after, PAGE))).collections();
+      for (CollectionSummary each : page) {
+        if (segments + each.segments() >= BATCH_SEGMENTS) {
+          batches.add(new ArrayList<>());
+          segments = 0;
+        }
+        batches.getLast().add(each.name());
+        segments += 1 + each.segments();
+      }
+    } while (page.size() == PAGE);
+    return batches;
   }
 
-  /** What the store must have for a collection and its drafts, by the name of each. */
-  Map<String, List<StoredObject>> objectsInUse(String collection) {
-    return call(new Call.InUse(collection)).byUser();
+  /** What the store must have for collections and their drafts, by the name of each. */
+  Map<String, List<StoredObject>> objectsInUse(List<String> collections) {
+    return call(new Call.InUse(collections)).byUser();
   }
 
   /** Rules under which to name the files that were built with {@code used}, however long ago. */

@@ -90,8 +90,14 @@ final class Scrub {
     // Each round tries every collection again.
     findings.keySet().removeIf(about -> about.kind() == Kind.UNCHECKED);
     var objects = new HashMap<String, List<StoredObject>>();
-    for (String collection : catalog.collections()) {
-      forOne(collection, () -> objects.putAll(catalog.objectsInUse(collection)));
+    for (List<String> batch : catalog.collections()) {
+      try {
+        objects.putAll(catalog.objectsInUse(batch));
+      } catch (TidemarkException _) {
+        for (String collection : batch) {
+          forOne(collection, () -> objects.putAll(catalog.objectsInUse(List.of(collection))));
+        }
+      }
     }
     return objects;
   }
@@ -198,7 +204,7 @@ final class Scrub {
   private void putBack(String collection, Set<StoredObject> missing) {
     // What is no longer in use was deleted, and not lost.
     List<StoredObject> lost =
-        catalog.objectsInUse(collection).getOrDefault(collection, List.of()).stream()
+        catalog.objectsInUse(List.of(collection)).getOrDefault(collection, List.of()).stream()
             .filter(missing::contains)
             .toList();
     if (lost.isEmpty()) {

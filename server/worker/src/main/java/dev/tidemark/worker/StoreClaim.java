@@ -156,8 +156,8 @@ final class StoreClaim implements AutoCloseable {
               .formatted(ObjectStore.claimKey(wire.cluster())));
     }
     var files = new HashSet<String>();
-    for (String collection : catalog.collections()) {
-      catalog.objectsInUse(collection).values().stream()
+    for (List<String> batch : catalog.collections()) {
+      catalog.objectsInUse(batch).values().stream()
           .flatMap(List::stream)
           .forEach(object -> files.add(object.file()));
     }

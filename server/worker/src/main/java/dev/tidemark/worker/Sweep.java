@@ -49,6 +49,8 @@ final class Sweep {
     // A store that refuses deletes must not keep its losses from being found.
     scrub.run(inUse, listed);
     claim.findStrayStamps();
+    // Nearly all are in use, and each page that is judged costs a look at every collection.
+    inUse.values().forEach(objects -> objects.forEach(object -> old.remove(object.file())));
     for (List<String> page : pagesToJudge(old)) {
       List<String> unused = unusedOf(page);
       if (!unused.isEmpty()) {

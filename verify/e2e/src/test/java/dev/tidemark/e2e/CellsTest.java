@@ -90,6 +90,32 @@ class CellsTest {
   }
 
   @Test
+  void usageIsPagedThroughBothCells() {
+    create(inFirst, "used-a", SECOND).ok();
+    create(inFirst, "used-b", FIRST).ok();
+    create(inFirst, "used-c", SECOND).ok();
+    inFirst.post("/v1/collections/used-c/rows", "{\"id\": \"a\"}\n{\"id\": \"b\"}").ok();
+    inFirst.post("/v1/collections/used-c/search", "{}").ok();
+
+    JsonNode page = inFirst.get("/v1/usage?prefix=used-&limit=2").ok();
+    assertThat(all(page.get("collections"), "name")).containsExactly("used-a", "used-b");
+    String next = "/v1/usage?prefix=used-&limit=2&cursor=" + page.get("cursor").asString();
+    Eventually.holds(
+        () -> {
+          JsonNode last = inFirst.get(next).ok();
+          assertThat(last.has("cursor")).isFalse();
+          assertThat(all(last.get("collections"), "cell")).containsExactly(SECOND);
+          assertThat(last.at("/collections/0/writes").asLong()).isOne();
+          assertThat(last.at("/collections/0/written_rows").asLong()).isEqualTo(2);
+          assertThat(last.at("/collections/0/searches").asLong()).isPositive();
+          assertThat(last.at("/collections/0/cpu_micros").asLong()).isPositive();
+        });
+    for (String bad : List.of("limit=0", "limit=20001", "limit=1&limit=2", "after=a")) {
+      assertThat(inFirst.get("/v1/usage?" + bad).status()).as(bad).isEqualTo(400);
+    }
+  }
+
+  @Test
   void aNameThatIsCreatedThroughBothCellsAtOnceIsMadeOnce() {
     for (int i = 0; i < 8; i++) {
       String name = "race" + i;

@@ -5,6 +5,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class Catalog {
   private final Receipts receipts;
   private final CellDirectory directory;
   private final Revisions revisions;
+  private final UsageTotals usage;
   private Provenance provenance;
   private int level;
   private long loggedBytes;
@@ -70,6 +72,7 @@ public final class Catalog {
     receipts = new Receipts(image.receipts());
     directory = new CellDirectory(image.directory());
     revisions = new Revisions(image.revisions());
+    usage = new UsageTotals(image.usage());
     provenance = image.provenance();
     level = image.level();
     loggedBytes = image.collections().stream().mapToLong(CollectionState::loggedBytes).sum();
@@ -90,7 +93,8 @@ public final class Catalog {
         revisions.image(),
         skippedEpochs,
         provenance,
-        level);
+        level,
+        usage.image());
   }
 
   /**
@@ -152,7 +156,11 @@ public final class Catalog {
       }
       case CatalogRecord.NodeSet(Registration node) ->
           nodes.put(node.info().id(), new Registration(node.info(), node.draining(), ++revision));
-      case CatalogRecord.NodeForgotten(String node) -> nodes.remove(node);
+      case CatalogRecord.NodeForgotten(String node) -> {
+        nodes.remove(node);
+        usage.forgetNode(node);
+      }
+      case CatalogRecord.Searched report -> usage.searched(report, this);
       case CatalogRecord.FloorRaised raised -> floor = raised.floor();
       case CatalogRecord.LevelRaised raised -> level = raised.level();
       case CatalogRecord.StoreMarked(long store) -> provenance = provenance.inStore(store);
@@ -186,7 +194,7 @@ public final class Catalog {
       case CatalogRecord.Dropped(String name) -> drop(name, format);
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec(), format < 3));
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
-      case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r));
+      case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r, format));
       case CatalogRecord.Positioned r -> edit(r, CollectionEdit::position);
       case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
       case CatalogRecord.TailPromoted r ->
@@ -305,6 +313,7 @@ public final class Catalog {
     CollectionState dropped = Objects.requireNonNull(collections.remove(name), name);
     loggedBytes -= dropped.loggedBytes();
     countTail(dropped, -1);
+    usage.forgetCollection(dropped.spec().id());
     tailCopyBytes -= dropped.draft() == null ? 0 : tailBytesOfOwner(name);
     if (format >= 4) {
       revisions.drop(name, dropped.spec().id(), uploadEpoch);
@@ -316,18 +325,35 @@ public final class Catalog {
     revision++;
   }
 
-  private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
+  private void save(CollectionEdit edit, CatalogRecord.Saved saved, int format) {
     long change = edit.save(saved.change(), saved.external());
     edit.reach(saved.sources());
     receipts.charge(saved.collection(), saved.keys().size());
     saved.keys().forEach(key -> receipts.put(new Receipt(key, saved.digest(), change)));
     saved.writes().forEach(write -> receipts.put(saved.collection(), write, change));
+    // Members replay different parts of an older log, so nothing in it may count.
+    if (format >= 5 && !saved.writes().isEmpty()) {
+      long rows =
+          saved.change() instanceof Change.Seal seal
+              ? seal.segments().stream().mapToLong(Content::rowCount).sum()
+              : 0;
+      countWrites(saved, saved.writes().size(), rows);
+    }
+  }
+
+  private void countWrites(CatalogRecord.OfCollection record, long writes, long rows) {
+    usage.written(get(DraftName.owner(record.collection())).spec().id(), writes, rows);
   }
 
   private void append(CollectionEdit edit, CatalogRecord.Appended record) {
     long change = edit.append(record, age());
     edit.reach(record.sources());
     receipts.put(record.collection(), record.write(), change);
+    long rows = 0;
+    for (ShardLines lines : record.lines()) {
+      rows += lines.rows();
+    }
+    countWrites(record, 1, rows);
   }
 
   private void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
@@ -456,6 +482,10 @@ public final class Catalog {
   /** Files of upload epochs below this one can never be committed. */
   public long uploadFloor() {
     return uploadEpoch - OPEN_EPOCHS;
+  }
+
+  public UsageTotals usage() {
+    return usage;
   }
 
   public Receipts receipts() {

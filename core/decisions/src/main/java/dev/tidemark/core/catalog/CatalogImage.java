@@ -34,10 +34,12 @@ public record CatalogImage(
     Revisions.@Nullable Image revisions,
     long skippedEpochs,
     Provenance provenance,
-    int level) {
+    int level,
+    UsageTotals.Image usage) {
   public CatalogImage {
     provenance = Objects.requireNonNullElse(provenance, Provenance.NONE); // Formats 1 to 3.
     level = Math.max(level, FeatureLevels.FIRST); // Formats 1 to 4.
+    usage = Objects.requireNonNullElse(usage, UsageTotals.Image.EMPTY);
   }
 
   /** What a backup keeps: no nodes, no revisions, and these collections and receipts. */
@@ -56,7 +58,8 @@ public record CatalogImage(
         null,
         skippedEpochs,
         provenance,
-        level);
+        level,
+        usage);
   }
 
   /** A first cell's backup, as it is restored in the place of those groups. */
@@ -89,7 +92,8 @@ public record CatalogImage(
         revisions,
         skippedEpochs,
         other,
-        level);
+        level,
+        usage);
   }
 
   public static final CatalogImage EMPTY =
@@ -107,5 +111,6 @@ public record CatalogImage(
           null,
           0,
           Provenance.NONE,
-          FeatureLevels.FIRST);
+          FeatureLevels.FIRST,
+          UsageTotals.Image.EMPTY);
 }

@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.SearchUsage;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
@@ -38,6 +39,9 @@ public sealed interface CatalogRecord {
   record NodeSet(Registration registration) implements CatalogRecord {}
 
   record NodeForgotten(String node) implements CatalogRecord {}
+
+  /** A node's report for the {@link UsageTotals}. */
+  record Searched(String node, long number, List<SearchUsage> used) implements CatalogRecord {}
 
   /** The catalog gives the collection its id. */
   record Created(CollectionSpec spec) implements CatalogRecord {}

@@ -132,7 +132,8 @@ public final class Restore {
         null,
         backup.skippedEpochs() + base - backup.uploadEpoch(),
         live.provenance().restoredFrom(backup.provenance()),
-        live.level());
+        live.level(),
+        backup.usage());
   }
 
   private static CollectionState renumbered(

@@ -30,7 +30,7 @@ final class LocalCollection<S> {
   final AtomicLong spentMicros = new AtomicLong();
   final AtomicLong usualMicros = new AtomicLong();
   final LocalTail<S> tail;
-  private final ViewKeeper<S> keeper;
+  final ViewKeeper<S> keeper;
   private final ResidentLedger ledger;
   private final Account account = new Account(this::changed);
   private final RoutePins gate;

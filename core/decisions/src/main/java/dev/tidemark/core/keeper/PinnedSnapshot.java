@@ -224,8 +224,9 @@ public final class PinnedSnapshot<S> {
     return new Part<>(node, SliceId.of(version, shards), digests.of(shards), found);
   }
 
-  /** Adds a search's CPU time to its collection's heat. */
+  /** Adds a search's CPU time to its collection's heat and usage. */
   public void spent(long micros) {
+    owner.collection().keeper.usage().spent(spec(), micros);
     owner.collection().spentMicros.addAndGet(micros);
     owner.collection().usualMicros.updateAndGet(usual -> usual + (micros - usual) / 16);
   }

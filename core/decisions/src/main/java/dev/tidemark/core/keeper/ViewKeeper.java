@@ -100,6 +100,7 @@ public final class ViewKeeper<S> {
   private final ResidentLedger ledger;
   private final Conversation conversation;
   private final HeatMeter heat;
+  private final UsageMeter usage = new UsageMeter();
   private final Directory directory = new Directory();
   private final Map<String, LocalCollection<S>> collections = new TreeMap<>();
 
@@ -545,6 +546,10 @@ public final class ViewKeeper<S> {
   public long usualMicros(String collection) {
     LocalCollection<S> local = published.get(collection);
     return local == null ? 0 : local.usualMicros.get();
+  }
+
+  public UsageMeter usage() {
+    return usage;
   }
 
   public Directory directory() {

@@ -165,6 +165,8 @@ final class Calls {
           Call.ArePinsVoid _,
           Call.GetVersion _,
           Call.ListCollections _,
+          Call.ListActive _,
+          Call.ListUsage _,
           Call.ListDrafts _,
           Call.ListCheckpoints _,
           Call.ListNodes _,
@@ -186,7 +188,9 @@ final class Calls {
       case Call.Status c ->
           listings.afterRollCall(() -> describe(runtimes.get(c.collection()), outcome), outcome);
       case Call.GetVersion c -> list(runtimes.get(c.collection()), c, outcome);
-      case Call.ListCollections _ -> listings.list(CellView::summaries, outcome);
+      case Call.ListCollections c -> listings.listCollections(c.page(), outcome);
+      case Call.ListActive _ -> listings.list(CellView::activeSummaries, outcome);
+      case Call.ListUsage c -> listings.listUsage(c.page(), outcome);
       case Call.Cluster _ -> listings.list(CellView::cluster, outcome);
       case Call.ListNodes _ -> listings.list(CellView::nodes, outcome);
       case Call.ListStoppable c -> listings.list(cell -> cell.stoppable(c.nodes()), outcome);
@@ -200,7 +204,7 @@ final class Calls {
                       .toList(),
                   outcome::answer);
       case Call.InUse c ->
-          planner.garbage().listUsed(planner.catalog(), c.collection(), outcome::answer);
+          planner.garbage().listUsed(planner.catalog(), c.collections(), outcome::answer);
       case Call.Drain c -> {
         lifecycle.drain(planner.node(c.node()), c.draining());
         listings.list(CellView::nodes, outcome);
@@ -242,6 +246,14 @@ final class Calls {
     Fences.records(planner.catalog(), call).forEach(planner::record);
     var _ = runtimes.get(call.collection());
     return new Call.Fenced();
+  }
+
+  private long count(Call.ReportUsage report) {
+    long last = planner.catalog().usage().lastReportOf(report.node());
+    if (report.number() > last) {
+      planner.record(new CatalogRecord.Searched(report.node(), report.number(), report.used()));
+    }
+    return Math.max(last, report.number());
   }
 
   private Call.Store store(long proposed) {
@@ -353,6 +365,8 @@ final class Calls {
           Call.Unused _,
           Call.InUse _,
           Call.ListCollections _,
+          Call.ListActive _,
+          Call.ListUsage _,
           Call.Cluster _,
           Call.ListNodes _,
           Call.ListStoppable _,
@@ -396,6 +410,7 @@ final class Calls {
         held.hold(c, planner.now());
         yield true;
       }
+      case Call.ReportUsage c -> count(c);
       case Call.WhichStore c -> store(c.proposed());
       case Call.Restamp c -> restamp(c);
       case Call.Upgrade c -> Upgrades.raise(planner, c.level());

@@ -24,6 +24,7 @@ import dev.tidemark.model.status.CheckpointList;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.CollectionUsage;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.model.status.UpgradeStatus;
@@ -516,7 +517,39 @@ public sealed interface Call<R> {
     }
   }
 
-  record ListCollections() implements Call<Summaries> {
+  /** Every collection but the sleepers of which there is nothing to say. */
+  record ListActive() implements Call<Summaries> {
+    @Override
+    public Class<Summaries> replyType() {
+      return Summaries.class;
+    }
+  }
+
+  record ListUsage(NamePage page) implements Call<Usages> {
+    @Override
+    public Class<Usages> replyType() {
+      return Usages.class;
+    }
+  }
+
+  record Usages(List<CollectionUsage> collections) {}
+
+  /**
+   * Adds to collections' usage, if {@code number} is above that of the node's last report. It
+   * answers with the last number afterwards.
+   */
+  record ReportUsage(String node, long number, List<SearchUsage> used) implements Call<Long> {
+    @Override
+    public Class<Long> replyType() {
+      return Long.class;
+    }
+  }
+
+  record ListCollections(NamePage page) implements Call<Summaries> {
+    public ListCollections() {
+      this(NamePage.ALL);
+    }
+
     @Override
     public Class<Summaries> replyType() {
       return Summaries.class;
@@ -573,9 +606,9 @@ public sealed interface Call<R> {
   record FileList(List<String> files) {}
 
   /**
-   * Asks for every object in the store that a collection or one of its drafts cannot do without.
+   * Asks for every object in the store that these collections or their drafts cannot do without.
    */
-  record InUse(String collection) implements Call<ObjectLists> {
+  record InUse(List<String> collections) implements Call<ObjectLists> {
     @Override
     public Class<ObjectLists> replyType() {
       return ObjectLists.class;

@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.UsageTotals;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.ToPeer;
@@ -43,7 +44,8 @@ class AgeTest implements Planner.Io {
                 null,
                 skippedEpochs,
                 Provenance.NONE,
-                1));
+                1,
+                UsageTotals.Image.EMPTY));
     for (int i = 0; i < EPOCHS; i++) {
       catalog.replay(new CatalogRecord.EpochStarted());
     }

@@ -40,7 +40,7 @@ final class HomeFinder {
   }
 
   /** Twice what the directory holds at once. It frees dropped names, and this does not hear so. */
-  private static final int MAX_NAMES = 200_000;
+  private static final int MAX_NAMES = 300_000;
 
   private final Map<String, Heard> homes = new ConcurrentHashMap<>();
 

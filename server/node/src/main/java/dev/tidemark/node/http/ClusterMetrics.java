@@ -34,8 +34,7 @@ final class ClusterMetrics {
     return service
         .call(new Call.Cluster())
         .thenCombine(
-            service.call(new Call.ListCollections()),
-            (cluster, all) -> of(cluster, all.collections()))
+            service.call(new Call.ListActive()), (cluster, all) -> of(cluster, all.collections()))
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(_ -> List.of(reachable(0)));
   }

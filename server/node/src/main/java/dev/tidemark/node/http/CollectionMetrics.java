@@ -72,7 +72,7 @@ final class CollectionMetrics {
 
   CompletableFuture<List<MetricSnapshot>> collect() {
     return service
-        .call(new Call.ListCollections())
+        .call(new Call.ListActive())
         .thenApply(Call.Summaries::collections)
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(_ -> List.of())

@@ -97,6 +97,11 @@ record Endpoint(
     return access == Access.WRITE && method.equals(HttpMethod.POST);
   }
 
+  /** Whether it lists collections, and so takes the query string of {@link Paging}. */
+  boolean isPaged() {
+    return access == Access.STATUS && !aboutCollection();
+  }
+
   boolean takesRows() {
     return saves() && path.getLast().equals("rows");
   }

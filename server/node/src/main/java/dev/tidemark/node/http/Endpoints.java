@@ -115,6 +115,7 @@ final class Endpoints {
             WRITE,
             r -> version(r, Version::withoutSummary)),
         Endpoint.of("collections", "GET /v1/collections", STATUS, overview::collections),
+        Endpoint.of("usage", "GET /v1/usage", STATUS, overview::usage),
         Endpoint.of("create", "PUT " + COLLECTION, MANAGE, this::create),
         Endpoint.of(
             "drop",

@@ -87,7 +87,7 @@ final class HttpAdmission {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE, "this node does not serve: " + shutOut.get());
     }
-    if (head.uri().startsWith("/v1/") && head.uri().contains("?")) {
+    if (head.uri().startsWith("/v1/") && head.uri().contains("?") && !endpoint.isPaged()) {
       throw Checks.bad("this call takes no query string: its settings go in the body");
     }
     if (!head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").equals("identity")) {

@@ -322,6 +322,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var request =
         new Request(
             admitted.endpoint().name(),
+            current.head.uri(),
             admitted.variables(),
             current.head.headers(),
             admitted.grant(),

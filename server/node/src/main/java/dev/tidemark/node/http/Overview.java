@@ -5,7 +5,9 @@ import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
 import dev.tidemark.api.ForgetCellRequest;
 import dev.tidemark.api.Headers;
+import dev.tidemark.api.Limits;
 import dev.tidemark.api.NodeList;
+import dev.tidemark.api.UsageList;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
@@ -15,12 +17,12 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.CollectionUsage;
 import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.model.status.Unreachable;
 import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.wire.Failures;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,8 @@ final class Overview {
 
   /** Stands for the cell of a cluster on its own, whose replies name none. */
   private static final String ALONE = "";
+
+  private static final int USAGE_PAGE = 1_000;
 
   private record Parts<R>(Map<String, R> byCell, List<Unreachable> unreachable) {
     <T> Stream<T> items(Function<R, List<T>> of, BiFunction<T, String, T> label) {
@@ -65,17 +69,31 @@ final class Overview {
   }
 
   CompletableFuture<Reply> collections(Request request) {
+    Paging paging = Paging.of(request, Limits.MAX_LISTED);
     return reply(
         request,
-        new Call.ListCollections(),
-        parts ->
-            new CollectionList(
-                parts
-                    .items(Call.Summaries::collections, CollectionSummary::in)
-                    .filter(each -> request.grant().covers(each.name()))
-                    .sorted(Comparator.comparing(CollectionSummary::name))
-                    .toList(),
-                parts.unreachable()));
+        new Call.ListCollections(paging.ofEachCell()),
+        parts -> {
+          Paging.Page<CollectionSummary> page =
+              paging.cut(
+                  parts.items(Call.Summaries::collections, CollectionSummary::in),
+                  CollectionSummary::name);
+          return new CollectionList(page.items(), parts.unreachable(), page.cursor());
+        });
+  }
+
+  CompletableFuture<Reply> usage(Request request) {
+    Paging paging = Paging.of(request, USAGE_PAGE);
+    return reply(
+        request,
+        new Call.ListUsage(paging.ofEachCell()),
+        parts -> {
+          Paging.Page<CollectionUsage> page =
+              paging.cut(
+                  parts.items(Call.Usages::collections, CollectionUsage::in),
+                  CollectionUsage::name);
+          return new UsageList(page.items(), parts.unreachable(), page.cursor());
+        });
   }
 
   CompletableFuture<Reply> slowChanges(Request request) {

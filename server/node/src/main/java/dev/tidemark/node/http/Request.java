@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * An admitted request with its whole body.
  *
  * @param endpoint its name
+ * @param target its path and query string
  * @param variables the decoded values of the path's variables, in order
  * @param waitedMs how long a search has waited for its turn
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Request(
     String endpoint,
+    String target,
     List<String> variables,
     HttpHeaders headers,
     Grant grant,

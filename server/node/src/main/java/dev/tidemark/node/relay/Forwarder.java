@@ -45,9 +45,8 @@ public final class Forwarder {
           SearchCall search,
       long waiter) {}
 
-  /** Answers with the JSON that the client gets. */
-  public static final Method<Request, byte[]> FORWARD =
-      new Method<>(41, Codec.of(Request.class), Codec.BYTES);
+  public static final Method<Request, Found> FORWARD =
+      new Method<>(41, Codec.of(Request.class), Found.CODEC);
 
   /** Says that the client of a waiter has hung up. */
   public static final Topic<Long> WITHDRAW = Topic.of(42, Long.class);
@@ -73,13 +72,13 @@ public final class Forwarder {
     this.peers = peers;
   }
 
-  public CompletableFuture<byte[]> toEntry(
+  public CompletableFuture<Found> toEntry(
       String collection, SearchCall search, BooleanSupplier hungUp) {
     if (search.minChange() == 0) {
       return toEntry(new Request(collection, search, 0));
     }
     var request = new Request(collection, search, ThreadLocalRandom.current().nextLong() | 1);
-    CompletableFuture<byte[]> answer = toEntry(request);
+    CompletableFuture<Found> answer = toEntry(request);
     Runnable check =
         () -> {
           if (hungUp.getAsBoolean()) {
@@ -103,7 +102,7 @@ public final class Forwarder {
     }
   }
 
-  private CompletableFuture<byte[]> toEntry(Request request) {
+  private CompletableFuture<Found> toEntry(Request request) {
     String collection = request.collection();
     SearchCall search = request.search();
     long deadlineMs = wire.nowMs() + search.timeoutMs();
@@ -125,7 +124,7 @@ public final class Forwarder {
   }
 
   /** Sends a pinned cursor's page to the entry that holds its pin. */
-  public CompletableFuture<byte[]> toPin(String node, String collection, SearchCall search) {
+  public CompletableFuture<Found> toPin(String node, String collection, SearchCall search) {
     long deadlineMs = wire.nowMs() + search.timeoutMs();
     return call(node, new Request(collection, search, 0), deadlineMs)
         .exceptionallyCompose(
@@ -153,7 +152,7 @@ public final class Forwarder {
         .thenApply(confirmed -> confirmed.ids().getFirst());
   }
 
-  private CompletableFuture<byte[]> locateAndAsk(Request request, long deadlineMs) {
+  private CompletableFuture<Found> locateAndAsk(Request request, long deadlineMs) {
     String collection = request.collection();
     return link.call(new Call.Locate(collection), leftMs(deadlineMs))
         .whenComplete(
@@ -175,7 +174,7 @@ public final class Forwarder {
             });
   }
 
-  private CompletableFuture<byte[]> ask(List<String> holders, Request request, long deadlineMs) {
+  private CompletableFuture<Found> ask(List<String> holders, Request request, long deadlineMs) {
     var order = new ArrayList<>(holders);
     Collections.shuffle(order, ThreadLocalRandom.current());
     // The others come last, for when the directory is out of date.
@@ -190,7 +189,7 @@ public final class Forwarder {
             ? new Patience(WAITING_HEDGE_MS, WAITING_HEDGE_MS)
             : new Patience(latency.promptMs(), busyMs);
     var won = new AtomicBoolean(waits);
-    Function<String, CompletableFuture<byte[]>> call =
+    Function<String, CompletableFuture<Found>> call =
         node -> {
           long sentAtMs = wire.nowMs();
           return call(node, request, deadlineMs)
@@ -207,7 +206,7 @@ public final class Forwarder {
     return Race.run(wire, peers, order, new Race.Rules<>(call, patience, elsewhere));
   }
 
-  private CompletableFuture<byte[]> call(String node, Request request, long deadlineMs) {
+  private CompletableFuture<Found> call(String node, Request request, long deadlineMs) {
     NodeInfo info = directory.node(node);
     return info == null
         ? CompletableFuture.failedFuture(

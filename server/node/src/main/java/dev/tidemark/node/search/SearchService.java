@@ -3,6 +3,7 @@ package dev.tidemark.node.search;
 import dev.tidemark.api.EngineAnswer;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.Json;
+import dev.tidemark.api.MultiSearchRequest;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
@@ -20,6 +21,7 @@ import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.relay.Forwarder;
+import dev.tidemark.node.relay.Found;
 import dev.tidemark.node.relay.Outcome;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
@@ -79,6 +81,22 @@ public final class SearchService {
 
   /** Answers a client whose turn has come. */
   public CompletableFuture<byte[]> search(ClientSearch search) {
+    return find(search)
+        .thenApply(
+            found -> {
+              shards
+                  .usage()
+                  .answered(
+                      search.collection(),
+                      found.collectionId(),
+                      search.request() instanceof MultiSearchRequest many
+                          ? many.searches().size()
+                          : 1);
+              return found.json();
+            });
+  }
+
+  private CompletableFuture<Found> find(ClientSearch search) {
     String collection = search.collection();
     SearchCall request = afterWaiting(search.request(), search.waitedMs());
     PinnedCursor pinned = pinOf(request);
@@ -89,10 +107,10 @@ public final class SearchService {
   }
 
   /** Answers a search that another node forwarded. It is never forwarded again. */
-  public CompletableFuture<byte[]> serve(Forwarder.Request forwarded) {
+  public CompletableFuture<Found> serve(Forwarder.Request forwarded) {
     String collection = forwarded.collection();
     var withdrawn = new AtomicBoolean();
-    CompletableFuture<byte[]> answer =
+    CompletableFuture<Found> answer =
         intake()
             .call(
                 collection,
@@ -150,7 +168,7 @@ public final class SearchService {
 
   /** One search, as the entry's state machine drives it. */
   private final class Admitted implements Caller<ShardResult> {
-    private final Outcome<byte[]> outcome = new Outcome<>();
+    private final Outcome<Found> outcome = new Outcome<>();
     private final String collection;
     private final SearchCall given;
     private final SearchCall request;
@@ -189,8 +207,8 @@ public final class SearchService {
       }
     }
 
-    CompletableFuture<byte[]> start() {
-      CompletableFuture<byte[]> result = outcome.open();
+    CompletableFuture<Found> start() {
+      CompletableFuture<Found> result = outcome.open();
       var _ = result.whenComplete((_, _) -> round.complete(null));
       entry.search(collection, read, request.timeoutMs(), this, wire.nowMs());
       if (!result.isDone()) {
@@ -201,8 +219,7 @@ public final class SearchService {
           : result;
     }
 
-    private CompletableFuture<byte[]> pageAgain(
-        CompletableFuture<byte[]> result, Throwable failure) {
+    private CompletableFuture<Found> pageAgain(CompletableFuture<Found> result, Throwable failure) {
       LastPages.Page last = lastPages.find(collection, given, wire.nowMs()).orElse(null);
       if (last == null || Failures.refusal(failure).code() != ErrorCode.CURSOR_EXPIRED) {
         return result;
@@ -212,7 +229,7 @@ public final class SearchService {
           .thenCompose(
               id ->
                   id == last.collectionId()
-                      ? CompletableFuture.completedFuture(last.json())
+                      ? CompletableFuture.completedFuture(new Found(id, last.json()))
                       : result);
     }
 
@@ -318,7 +335,7 @@ public final class SearchService {
               .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               .exceptionallyCompose(Admitted::mergeFailed)
               .thenApply(body -> answer.cursor() == 0 ? body : withPin(body, answer.cursor()))
-              .thenApply(Json::write)
+              .thenApply(body -> new Found(Objects.requireNonNull(spec).id(), Json.write(body)))
               .whenComplete(outcome::give);
     }
 

@@ -5,6 +5,7 @@ import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.keeper.UsageMeter;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
@@ -120,6 +121,10 @@ public final class ShardServer implements Turns.Cores {
     return call instanceof EngineQuery opaque
         ? new ProcessSearch(engines.beside(spec), merges, spec, opaque.query())
         : new BuiltInSearch(call, Queries.compile(spec, call).inRound(round), threads);
+  }
+
+  UsageMeter usage() {
+    return keeper.usage();
   }
 
   /** Takes an entry's lease. Any command that follows the reply finds it in force. */

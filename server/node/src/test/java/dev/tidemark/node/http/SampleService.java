@@ -35,6 +35,7 @@ import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.CollectionUsage;
 import dev.tidemark.model.status.Freshness;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
@@ -205,7 +206,9 @@ class SampleService implements HttpService {
               new Cells(CellId.FIRST, 2, List.of(new Cells.Member(CellId.FIRST, List.of(), false)));
           case Call.Describe _ -> new BuildRules(SPEC, 2, 1000, 100);
           case Call.GetVersion _ -> new Version(7, 41, List.of(7L, 7L), PIECES);
-          case Call.ListCollections _ ->
+          case Call.ListUsage _ ->
+              new Call.Usages(List.of(new CollectionUsage("shop", 1, 2, 3, 4, 5, 6, 7, null)));
+          case Call.ListCollections _, Call.ListActive _ ->
               new Call.Summaries(List.of(summary("shop", WAIT), summary("other", null)));
           case Call.Trace _ -> TRACE;
           case Call.Upgrade _ ->

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the {@link CellDirectory} in the first cell: admits cells, and gives each name a home. */
 public final class Registrar {
   static final int MAX_CELLS = 64;
-  static final int MAX_NAMES = 100_000;
+  static final int MAX_NAMES = 250_000;
 
   /** A cell that has not reported for this long gets no new name, and may be looked for. */
   static final long SILENCE_MS = 3 * CellReport.PERIOD_MS;

@@ -82,8 +82,9 @@ public final class Garbage {
   }
 
   /** Tells a scrub which objects the store must have. */
-  public void listUsed(Catalog catalog, String collection, Consumer<@Nullable Object> reply) {
-    List<CollectionState> kin = FileUse.kin(catalog, collection);
+  public void listUsed(Catalog catalog, List<String> names, Consumer<@Nullable Object> reply) {
+    List<CollectionState> kin =
+        names.stream().flatMap(name -> FileUse.kin(catalog, name).stream()).toList();
     adviser.ask(
         () -> {
           var byUser = new LinkedHashMap<String, List<StoredObject>>();

@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.status;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.NamePage;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
@@ -14,15 +15,18 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * All that status says of the cell. It is immutable, and is read off the promoting thread.
+ * All that status says of the cell. It is read on the lister's thread.
  *
- * @param collections with their drafts, oldest first
+ * @param active the drafts, and the collections that are not quiet, oldest first
+ * @param byName every collection
  */
-public record CellView(Totals totals, List<CollectionView> collections) {
+public record CellView(
+    Totals totals, List<CollectionView> active, NavigableMap<String, CollectionView> byName) {
   /** What is not about one collection. */
   public record Totals(
       long term, List<Node> nodes, int workers, Freshness freshness, List<Problem> ofJobs) {}
@@ -40,16 +44,20 @@ public record CellView(Totals totals, List<CollectionView> collections) {
       boolean stopping) {}
 
   private Stream<CollectionView> withoutDrafts() {
-    return collections.stream().filter(each -> !each.isDraft());
+    return active.stream().filter(each -> !each.isDraft());
   }
 
-  public Call.Summaries summaries() {
+  Call.Summaries summaries(NamePage page) {
+    return new Call.Summaries(page.of(byName).stream().map(CollectionView::summary).toList());
+  }
+
+  public Call.Summaries activeSummaries() {
     return new Call.Summaries(withoutDrafts().map(CollectionView::summary).toList());
   }
 
   /** A node is safe to stop if others have its shards in sync, and can carry its searches. */
   public Call.Nodes nodes() {
-    var takeover = new Takeover(totals.nodes(), collections);
+    var takeover = new Takeover(totals.nodes(), active);
     return new Call.Nodes(
         totals.nodes().stream()
             .map(node -> status(node, takeover.heldBy(node).size(), takeover.isSafe(List.of(node))))
@@ -61,7 +69,7 @@ public record CellView(Totals totals, List<CollectionView> collections) {
 
   /** Takes each of these nodes in turn, if it is safe to stop along with those taken so far. */
   public Call.Nodes stoppable(List<String> ids) {
-    var takeover = new Takeover(totals.nodes(), collections);
+    var takeover = new Takeover(totals.nodes(), active);
     var together = new ArrayList<Node>();
     for (Node node :
         ids.stream().distinct().map(takeover::node).flatMap(Optional::stream).toList()) {
@@ -101,7 +109,7 @@ public record CellView(Totals totals, List<CollectionView> collections) {
         up,
         totals.nodes().size() - up,
         totals.workers(),
-        states.size(),
+        byName.size(),
         Collections.frequency(states, State.ROLLING),
         Collections.frequency(states, State.BLOCKED),
         (int) withoutDrafts().filter(CollectionView::crowded).count(),
@@ -133,7 +141,7 @@ public record CellView(Totals totals, List<CollectionView> collections) {
     }
     withoutDrafts().forEach(collection -> collection.problems().forEach(found));
     // A draft may lag or have one copy, but its owner must hear if it is stuck or refuses writes.
-    collections.stream()
+    active.stream()
         .filter(CollectionView::isDraft)
         .flatMap(draft -> draft.problems().stream())
         .filter(

@@ -49,6 +49,26 @@ public record CollectionView(
     return catalog.draft() != null;
   }
 
+  /** Whether it is on no node, and has nothing under way or wrong. Only a listing reads those. */
+  boolean isQuiet() {
+    return !isDraft() && copies.isEmpty() && waits.isEmpty() && problems.isEmpty();
+  }
+
+  /** The charge of current and the tail on its copies that are up. */
+  long memoryBytes() {
+    long bytes = 0;
+    for (CopyStatus copy : copies) {
+      if (copy.state() != CollectionStatus.CopyState.DOWN) {
+        bytes += tailBytes * copy.shards().size() / catalog.spec().shards();
+        bytes +=
+            catalog.current().piecesOf(copy.shards()).stream()
+                .mapToLong(piece -> piece.content().charge())
+                .sum();
+      }
+    }
+    return bytes;
+  }
+
   public CollectionSummary summary() {
     CollectionSpec spec = catalog.spec();
     return new CollectionSummary(

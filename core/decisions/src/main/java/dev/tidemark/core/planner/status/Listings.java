@@ -5,8 +5,10 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.AdviserQueue;
 import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.protocol.NamePage;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.write.Outcome;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.State;
@@ -15,9 +17,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +55,7 @@ public final class Listings {
   /** Apart from the lister, so that one collection's status waits for no pass. */
   private final AdviserQueue describer;
 
-  /** By collection id. Only the lister's questions touch it. */
-  private final Map<Long, CollectionView> views = new TreeMap<>();
+  private final ViewTable views = new ViewTable();
 
   /** Those whose view may be out of date. That of an unsettled one always is, as its waits age. */
   private Set<CollectionRuntime> stale;
@@ -112,6 +111,29 @@ public final class Listings {
     }
   }
 
+  /** Its equals lets callers who want the same page share it. */
+  private record Summarize(NamePage page) implements Function<CellView, Object> {
+    @Override
+    public Object apply(CellView cell) {
+      return cell.summaries(page);
+    }
+  }
+
+  public void listCollections(NamePage page, Outcome<Object> outcome) {
+    list(new Summarize(page), outcome);
+  }
+
+  /**
+   * The lister measures the sizes. The totals are the catalog's, and so are added on this thread.
+   */
+  public void listUsage(NamePage page, Outcome<Object> outcome) {
+    list(
+        cell -> Sizes.of(cell, page),
+        new Outcome<>(
+            sizes -> outcome.done().accept(((Sizes) sizes).with(planner.catalog().usage())),
+            outcome.refused()));
+  }
+
   private static boolean hasRoom(int waiting, Outcome<Object> outcome) {
     if (waiting >= MAX_WAITING) {
       outcome
@@ -154,13 +176,18 @@ public final class Listings {
   }
 
   private void goOn(Pass now) {
-    var fresh = new HashMap<Long, @Nullable CollectionView>();
+    var fresh = new ArrayList<CollectionView>();
+    var gone = new ArrayList<CollectionSpec>();
     for (int left = REPLICAS_PER_TURN; left > 0 && now.left().hasNext(); ) {
       CollectionRuntime runtime = now.left().next();
       left -= 1 + runtime.replicas().replicas().size();
-      CollectionView view = runtime.replicas().isDropped() ? null : statuses.view(runtime);
-      fresh.put(runtime.state().spec().id(), view);
-      if (view != null && view.state() != State.SETTLED) {
+      if (runtime.replicas().isDropped()) {
+        gone.add(runtime.state().spec());
+        continue;
+      }
+      CollectionView view = statuses.view(runtime);
+      fresh.add(view);
+      if (view.state() != State.SETTLED) {
         stale.add(runtime);
       }
     }
@@ -169,7 +196,8 @@ public final class Listings {
     pass = last ? null : now;
     lister.ask(
         () -> {
-          fresh.forEach((id, view) -> views.compute(id, (_, _) -> view));
+          gone.forEach(views::remove);
+          fresh.forEach(views::put);
           return totals == null ? List.of() : read(now.askers(), totals);
         },
         answers -> {
@@ -181,7 +209,7 @@ public final class Listings {
 
   /** Callers who ask the same share its answer. */
   private List<Object> read(List<Asker> all, CellView.Totals totals) {
-    var cell = new CellView(totals, List.copyOf(views.values()));
+    CellView cell = views.read(totals);
     var answers = new HashMap<Function<CellView, Object>, Object>();
     return all.stream()
         .map(asker -> answers.computeIfAbsent(asker.read(), read -> read.apply(cell)))
