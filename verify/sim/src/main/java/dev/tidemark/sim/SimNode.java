@@ -100,6 +100,7 @@ final class SimNode extends Peer {
   void advance() {
     life().link.update();
     keeper().advance(nowMs());
+    var _ = keeper().usage().take(); // As its process does, to report it.
     memory().holdsLines(keeper().lineBytes());
     entry().advance(nowMs());
   }
