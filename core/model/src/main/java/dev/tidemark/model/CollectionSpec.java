@@ -41,6 +41,10 @@ public record CollectionSpec(
   public static final int MAX_FIELDS = 128;
   public static final int MAX_SYNONYMS_CHARS = 50_000;
 
+  // Tenants mostly have the same fields, whose copies were two thirds of a catalog's heap.
+  private static final Interner<List<Field>> FIELDS = new Interner<>();
+  private static final Interner<Map<String, IndexSettings>> INDEXES = new Interner<>();
+
   /** The numbers above {@code after} and up to {@code through}. */
   public record Gap(long after, long through) {}
 
@@ -58,8 +62,8 @@ public record CollectionSpec(
   public CollectionSpec {
     lost = lost == null ? List.of() : List.copyOf(lost); // Format 1 has none.
     synonyms = synonyms == null ? List.of() : synonyms.stream().map(List::copyOf).toList();
-    fields = List.copyOf(fields);
-    indexes = Collections.unmodifiableMap(new TreeMap<>(indexes));
+    fields = FIELDS.intern(List.copyOf(fields));
+    indexes = INDEXES.intern(Collections.unmodifiableMap(new TreeMap<>(indexes)));
   }
 
   /**

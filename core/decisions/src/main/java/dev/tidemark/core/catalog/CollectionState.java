@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.Served;
@@ -55,7 +56,15 @@ public record CollectionState(
       if (next != null) {
         next = new Step(next.version().naming(newest(spec, waiting).definition()), next.changes());
       }
+    } else if (isSecondCopy(current.definition(), spec)) {
+      current = current.naming(spec.definition());
     }
+  }
+
+  /** A snapshot is read back with the definition twice. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSecondCopy(Definition named, CollectionSpec spec) {
+    return named.fields() != spec.fields() && named.equals(spec.definition());
   }
 
   /** Current with the part of the tail that is in service. */

@@ -47,6 +47,13 @@ final class Timeline {
 
   private long current;
 
+  /**
+   * What counts as served while it has no entry, as a sleeper has none, and when that last rose.
+   */
+  private long unreadThrough;
+
+  private long unreadAt = Long.MIN_VALUE;
+
   Timeline(String collection) {
     this.collection = collection;
   }
@@ -62,6 +69,22 @@ final class Timeline {
     if (!rounds.isEmpty() && rounds.lastKey() > current) {
       rounds.lastEntry().getValue().promotion = append;
     }
+  }
+
+  /**
+   * No search waits for such writes, so the time until a wake must not pass for their freshness.
+   */
+  void becameCurrent(long through, long at) {
+    unreadThrough = Math.max(unreadThrough, through);
+    if (entries.isEmpty()) {
+      unreadAt = at;
+      seals.headMap(through, true).clear();
+    }
+  }
+
+  /** Whether nothing would be lost with it, once {@link #trim} has left nothing. */
+  boolean isIdle() {
+    return entries.isEmpty();
   }
 
   void told(String node, Assignment assignment, long at) {
@@ -160,12 +183,16 @@ final class Timeline {
           .tailMap(entry.through, false)
           .values()
           .forEach(seal -> seal.admitted(new Seal.Admission(node, at, 0, at)));
+      if (entries.isEmpty()) {
+        unreadThrough = Math.max(unreadThrough, entry.through);
+        seals.subMap(entry.through, false, unreadThrough, true).clear();
+      }
     }
   }
 
   /** The last seal that every entry has. */
   long servedThrough() {
-    return entries.values().stream().mapToLong(entry -> entry.through).min().orElse(0);
+    return entries.values().stream().mapToLong(entry -> entry.through).min().orElse(unreadThrough);
   }
 
   /** An entry that lacks a seal. */
@@ -181,13 +208,13 @@ final class Timeline {
     long needed = (seals.isEmpty() ? now : seals.firstEntry().getValue().arrivedAt) - KEPT_MICROS;
     while (!rounds.isEmpty()
         && (rounds.size() > MAX_ROUNDS
-            || (rounds.firstKey() <= current
+            || ((rounds.firstKey() <= current || isIdle())
                 && endOf(rounds.firstEntry().getValue()) < needed
                 && (seals.isEmpty()
                     || rounds.firstEntry().getValue().through < seals.firstKey())))) {
       rounds.pollFirstEntry();
     }
-    if (rounds.isEmpty() && seals.isEmpty()) {
+    if (rounds.isEmpty() && seals.isEmpty() && unreadAt < needed) {
       stagings.clear();
       return false;
     }

@@ -86,14 +86,23 @@ final class Traces {
         unanswered.put(write.lines(), append);
       } else if (record instanceof CatalogRecord.TailPromoted promoted) {
         timeline(promoted.collection()).lengths.promoted(promoted.length(), append);
+        timeline(promoted.collection()).becameCurrent(promoted.length(), at);
+      } else if (record instanceof CatalogRecord.Skipped skipped) {
+        skipped
+            .changes()
+            .forEach(change -> timeline(skipped.collection()).becameCurrent(change, at));
       } else if (record instanceof CatalogRecord.Promoted promoted) {
         timeline(promoted.collection()).promoted(append);
       } else if (record instanceof CatalogRecord.Dropped dropped) {
-        Timeline gone = timelines.remove(dropped.collection());
-        active.remove(gone);
-        nodes.values().forEach(node -> node.timelines.remove(gone));
+        forget(dropped.collection());
       }
     }
+  }
+
+  private void forget(String collection) {
+    Timeline gone = timelines.remove(collection);
+    active.remove(gone);
+    nodes.values().forEach(node -> node.timelines.remove(gone));
   }
 
   /** A batch has waited for room if the log was still full when the one before it was appended. */
@@ -128,6 +137,7 @@ final class Traces {
         Timeline timeline = timelines.get(collection);
         if (timeline != null && node.timelines.remove(timeline)) {
           timeline.left(peer, at);
+          active.add(timeline);
         }
       }
       for (Assignment assignment : command.assignments()) {
@@ -199,7 +209,14 @@ final class Traces {
       }
     }
     active.forEach(timeline -> finish(timeline, now));
-    active.removeIf(timeline -> !timeline.trim(now));
+    for (Timeline timeline : List.copyOf(active)) {
+      if (!timeline.trim(now)) {
+        active.remove(timeline);
+        if (timeline.isIdle()) {
+          forget(timeline.collection);
+        }
+      }
+    }
     archive.expire(now);
   }
 

@@ -75,6 +75,19 @@ class TracesTest {
   }
 
   @Test
+  void aSleepersWriteDoesNotWaitForTheNextWake() {
+    NODES.forEach(node -> traces.sent(node, new ToPeer.Open(new Session(1, 2), 1), 900_000));
+    append(1_001, 1_004, saved());
+    traces.saved(
+        "shop", ((Change.Seal) submit.change()).segments(), false, 1, 1_000_000, 1_004_000);
+    append(1_005, 1_008, new CatalogRecord.Skipped("shop", List.of(1L)));
+
+    traces.advance(9_000_000);
+
+    assertThat(traces.waiting(9_000_000)).isEmpty();
+  }
+
+  @Test
   void aFollowerThatWasNotWaitedForIsNotBlamed() {
     save(1_001);
     loaded("n1", 1_005);
