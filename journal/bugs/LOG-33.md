@@ -6,6 +6,17 @@
 
 **Cause.** Members of a group check only each other's disks. The tally in the store and `OldDiskCheck` guard a lone coordinator alone.
 
-**Fixed in part.** A node discards its tail if a new leader names a shorter length than it has been told is in service (`LocalTailTest`).
+**Fix.** One rule now covers a group of any size: when a majority has restarted, the leader logs [the lighter skip](LOG-21.md#the-lighter-skip) before it plans. Such a member passes the gate only once every other knows that a skip is owed (`SkipOrders`). A node discards the tail entries whose numbers were skipped, however late it hears of that.
 
-**Why it is open.** The numbers are still used again, so a node that first hears from the group after as many new writes keeps the wrong ones. The group must notice that it went back, and make its numbers jump. `ForcedGroupTest` has the expected failure.
+The skip now raises the catalog's term too. A group may have changed leaders in the history that it lost, and nodes would ignore its lower terms for good. If a node shows a number that was skipped, the group also logs a full break, since the store's stamp and the upload epochs have moved on as well.
+
+| also weighed | why not |
+| --- | --- |
+| Skip only if no member stayed up. | Two members can confirm a change, both go back, and elect the third, which never had it. |
+| Skip in every term. | Each skip adds to every collection's definition, and would slow every hand-over. |
+| A full break at every such restart. | It expires every token, and ends the sweep of older files, though nearly always nothing was lost. |
+| Stop, as a lone coordinator does. | Every member has been heard. They would all have to be marked, and then all be released by hand. |
+
+**Tests.** `OldDiskTest` restarts one, two and three members. `ForcedGroupTest` has 20 seeds with a paused node and lost terms, and `CoordinatorGroupTest` has real processes.
+
+**Cost.** Numbers have 15 digits once a group has restarted as a whole. A rolling restart changes nothing. If all of one cell among several restarts, its nodes serve nothing until another cell answers.

@@ -136,8 +136,9 @@ final class CatalogReplica implements Replica {
     return catalog.position();
   }
 
-  synchronized long term() {
-    return catalog.term();
+  /** Only a break makes this jump. */
+  synchronized long uploadEpoch() {
+    return catalog.uploadEpoch();
   }
 
   synchronized boolean hasForked(long order) {

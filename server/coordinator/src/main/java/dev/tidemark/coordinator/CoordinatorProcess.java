@@ -14,6 +14,7 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.group.SeatNotes;
+import dev.tidemark.coordinator.group.SkipOrders;
 import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.log.files.Opening;
@@ -89,11 +90,6 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final MarkFile mark;
   private final boolean restartedAlone;
 
-  /**
-   * Whether this is a lone member that has run before, and has yet to log its {@link Breaks#skip}.
-   */
-  private volatile boolean owesSkip;
-
   private final CompletableFuture<Witness> notes = new CompletableFuture<>();
   private final @Nullable Tally tally;
   private final HealthReports health;
@@ -125,7 +121,9 @@ public final class CoordinatorProcess implements AutoCloseable {
         // A copy from before the upgrade knows of no mark, though its store may have one by now.
         restartedAlone =
             roster.isAlone() && (mark.wasKnownAtStart() || !directory.tally().exists());
-        owesSkip = roster.isAlone() && roster.group() != Roster.NO_GROUP;
+        if (roster.isAlone() && roster.group() != Roster.NO_GROUP) {
+          var _ = roster.orderSkip(); // It leads without a vote, so the gate would be too late.
+        }
         int threads =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
@@ -295,6 +293,23 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
   }
 
+  /**
+   * A group has heard every member, and so has no right directory to wait for. The break frees
+   * nodes and workers from the versions, epochs and stamps that only the lost changes had.
+   */
+  private void goOnAsOld(String evidence) {
+    oldDisk.end();
+    LOG.error(
+        "A majority has started on older copies of its disks, since {}. The later changes are lost,"
+            + " so replay them from their source",
+        evidence);
+    try {
+      var _ = roster.forceNow();
+    } catch (IOException e) {
+      fail(e);
+    }
+  }
+
   private void fail(Throwable cause) {
     failed = true;
     LOG.error("The coordinator is stopping: {}", cause.getMessage(), cause);
@@ -360,10 +375,11 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public void received(String peer, FromPeer message) {
-      Optional<String> loss =
-          roster.isAlone() ? oldDisk.lossShownBy(peer, message) : Optional.empty();
-      if (loss.isPresent()) {
+      Optional<String> loss = oldDisk.lossShownBy(peer, message);
+      if (loss.isPresent() && roster.isAlone()) {
         stopAsOld(loss.get());
+      } else if (loss.isPresent()) {
+        goOnAsOld(loss.get());
       } else if (!failed) {
         if (message instanceof FromPeer.TailReport report) {
           tracer.heard(peer, report);
@@ -485,7 +501,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         return 0;
       }
       long owed = owedBreak();
-      if (owed == 0 && !owesSkip) {
+      if (owed == 0 && !roster.skips().isOwed()) {
         return term;
       }
       breaking = owed > 0 ? log.append(Format.encode(new LogEntry.Forced(owed))) : skip();
@@ -494,10 +510,14 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
 
     private CompletableFuture<?> skip() {
-      fence.withholdUntilRecognised();
-      Batch skip = Breaks.skip(committed(), System.currentTimeMillis());
+      SkipOrders owed = roster.skips();
+      CatalogImage before = replica.image();
+      long nowMs = System.currentTimeMillis();
+      oldDisk.begin(before, Breaks.baseOfSkip(before, nowMs));
+      Batch skip = Breaks.skip(before, nowMs);
       return log.append(Format.encode(new LogEntry.Planned(skip)))
-          .thenAccept(accepted -> owesSkip = !accepted);
+          .thenAccept(
+              accepted -> roster.learn(roster.group(), accepted ? owed.carriedOut() : owed));
     }
 
     /** A forced start is known by its record. The numbers may be ahead of the clock without it. */
@@ -507,14 +527,15 @@ public final class CoordinatorProcess implements AutoCloseable {
         return forced;
       }
       long clash = clashBase.get();
-      return clash > 0 && replica.term() < clash ? clash : 0;
+      return clash > 0 && replica.uploadEpoch() < clash ? clash : 0;
     }
 
     @Override
     public CatalogImage committed() {
-      CatalogImage image = replica.image();
-      oldDisk.planning(image);
-      return image;
+      if (!roster.skips().equals(SkipOrders.NONE)) {
+        fence.withholdUntilRecognised(); // The leader that skipped may never have been.
+      }
+      return replica.image();
     }
 
     @Override

@@ -14,17 +14,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds that a lone coordinator has started on an older copy of its directory.
+ * Finds that a lone coordinator, or the majority of a group, has started on an older copy of its
+ * directory.
  *
  * <p>Such a copy is sound in itself. Its catalog would give out versions that the nodes hold with
- * other rows ({@code OldCopyTest}). But a node is told nothing by this process before its first
- * report. So up to that report it must know of nothing later than the catalog that this process
- * began with, but for one next: that goes out beside its log entry, which a kill may lose. Each
- * term leaves its number out. A node serves a version only once the log has made it current ({@code
- * OldDiskCheckTest}).
+ * other rows ({@code OldCopyTest}). So a node must know no number between those of the catalog and
+ * the base that they skip to, but for one next: that goes out beside its log entry, which a kill
+ * may lose. Each term leaves its number out. A node serves a version only once the log has made it
+ * current ({@code OldDiskCheckTest}).
  */
 final class OldDiskCheck {
-  private record Start(long term, long floor, Map<String, Versions> versions) {}
+  private record Start(long term, long floor, long base, Map<String, Versions> versions) {
+    boolean skips(long number, long lastKnown) {
+      return number > lastKnown && number < base;
+    }
+  }
 
   /** A collection's current version, and the last number that it has given to any. */
   private record Versions(long current, long last) {}
@@ -33,16 +37,20 @@ final class OldDiskCheck {
   private final Set<String> reported = new HashSet<>();
   private @Nullable Start start;
 
-  /** Is given the catalog of each planner, before that one speaks. */
-  synchronized void planning(CatalogImage catalog) {
-    if (start == null) {
-      var versions = new HashMap<String, Versions>();
-      for (CollectionState it : catalog.collections()) {
-        versions.put(
-            it.spec().name(), new Versions(it.served().version(), it.counters().version()));
-      }
-      start = new Start(catalog.term(), catalog.floor(), versions);
+  /** Is given the catalog that a skip is about to be logged on, before any planner speaks. */
+  synchronized void begin(CatalogImage catalog, long base) {
+    var versions = new HashMap<String, Versions>();
+    for (CollectionState it : catalog.collections()) {
+      versions.put(it.spec().name(), new Versions(it.served().version(), it.counters().version()));
     }
+    start = new Start(catalog.term(), catalog.floor(), base, versions);
+    greeted.clear();
+    reported.clear();
+  }
+
+  /** One node's evidence is enough. */
+  synchronized void end() {
+    start = null;
   }
 
   /** What a node's message shows that the catalog has lost, if anything. */
@@ -52,7 +60,7 @@ final class OldDiskCheck {
     }
     if (message instanceof FromPeer.Hello hello
         && greeted.add(node)
-        && hello.last().term() > start.term()) {
+        && start.skips(hello.last().term(), start.term())) {
       return Optional.of("node " + node + " has heard from a later start of this coordinator");
     }
     if (message instanceof FromPeer.Report report && reported.add(node)) {
@@ -67,7 +75,7 @@ final class OldDiskCheck {
                 .mapToLong(SliceId::viewVersion)
                 .max()
                 .orElse(0);
-        if (served > known.current() || version > known.last() + 1) {
+        if (start.skips(served, known.current()) || start.skips(version, known.last() + 1)) {
           return Optional.of(
               "node %s holds version %d of %s, which it does not know"
                   .formatted(node, Math.max(served, version), held.collection()));

@@ -87,10 +87,10 @@ class CatalogReplicaTest {
     replica.apply(Format.encodeSharing(new LogEntry.Restored(CatalogImage.EMPTY, restored, 0, 0)));
 
     replica.apply(Format.encode(new LogEntry.Forced(behind)));
-    long resumed = replica.term();
+    long resumed = replica.image().term();
     replica.apply(Format.encode(new LogEntry.Forced(behind)));
 
     assertThat(resumed).as("past a million lost changes").isGreaterThan(restored + 1_000_000);
-    assertThat(replica.term()).isEqualTo(resumed);
+    assertThat(replica.image().term()).isEqualTo(resumed);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class OldDiskCheckTest {
+  private static final long BASE = Restore.base(1_900_000_000_000L);
+
   private final Catalog catalog = new Catalog();
 
   OldDiskCheckTest() {
@@ -59,6 +62,11 @@ class OldDiskCheckTest {
     assertThat(lossShownByANodeWith(current, base, current + 1)).isPresent();
   }
 
+  @Test
+  void aVersionThatAnotherLeaderGaveOutAfterTheSkipDoesNot() {
+    assertThat(lossShownByANodeWith(BASE + 9, new ReplicaReport.Pin(1, BASE + 9))).isEmpty();
+  }
+
   private long logged() {
     return catalog.collection("shop").orElseThrow().counters().version();
   }
@@ -74,7 +82,7 @@ class OldDiskCheckTest {
   private Optional<String> lossShownByANodeWith(
       long version, ReplicaReport.@Nullable Pin base, long served) {
     var check = new OldDiskCheck();
-    check.planning(catalog.image());
+    check.begin(catalog.image(), BASE);
     List<SliceId> ready = List.of(new SliceId(ShardSet.of(0), version));
     var holding =
         new ReplicaReport(

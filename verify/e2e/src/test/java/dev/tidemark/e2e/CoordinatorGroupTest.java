@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.client.Batch;
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.CoordinatorProcess;
 import dev.tidemark.coordinator.group.Member;
@@ -166,6 +169,32 @@ class CoordinatorGroupTest {
     emptied.awaitReady();
     // The lost disk may have held any number of later terms.
     assertThat(writer.client.admin().cluster().term()).isGreaterThan(termBefore + 1_000_000);
+  }
+
+  @Test
+  void aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost() {
+    List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+    group.forEach(LocalProcess::kill);
+    group.forEach(member -> member.saveDisk(dir.resolve(member.id())));
+    group.forEach(LocalProcess::start);
+    SearchResponse lost = writer.writeAndFindAll();
+    group.forEach(member -> assertThat(member.log()).content().doesNotContain("older copies"));
+
+    group.forEach(LocalProcess::kill);
+    group.forEach(member -> member.restoreDisk(dir.resolve(member.id())));
+    group.forEach(LocalProcess::start);
+
+    // The break that follows expires the client's token, which may fail one write.
+    Batch row = new Batch().put("new", Map.of("title", "kettle"));
+    long change =
+        await()
+            .atMost(Eventually.LIMIT)
+            .ignoreExceptionsInstanceOf(TidemarkException.class)
+            .until(() -> writer.client.write(Writer.COLLECTION, row), saved -> saved > 0);
+    SearchResponse now =
+        writer.client.search(Writer.COLLECTION, Writer.everyRow().minChange(change).build());
+    assertThat(now.hits()).extracting(Hit::id).containsExactlyInAnyOrder("r1", "new");
+    assertThat(change).isGreaterThan(lost.through());
   }
 
   @Test

@@ -28,14 +28,19 @@ public final class Breaks {
   }
 
   /**
-   * What a lone coordinator logs first at each restart. Its directory may be a copy from so late
-   * that nothing shows it, and must not give out the numbers of the changes that it lacks ({@code
-   * OldCopyTest}). Nearly always nothing was lost, so unlike {@link #forced} this leaves versions,
-   * tokens, upload epochs, the store's stamp and the sweep as they are.
+   * What is logged first whenever a majority of the coordinators has restarted. Their directories
+   * may be older copies, and nothing need show it. They must not give out the numbers of the
+   * changes that they lack ({@code OldCopyTest}, {@code ForcedGroupTest}). Nearly always nothing
+   * was lost, so unlike {@link #forced} this leaves versions, tokens, upload epochs, the store's
+   * stamp and the sweep as they are.
    */
   public static Batch skip(CatalogImage live, long unixTimeMs) {
-    long base = above(Restore.highest(live), Restore.base(unixTimeMs));
-    return new Batch(live.position(), List.of(new CatalogRecord.NumbersSkipped(base)));
+    return new Batch(
+        live.position(), List.of(new CatalogRecord.NumbersSkipped(baseOfSkip(live, unixTimeMs))));
+  }
+
+  public static long baseOfSkip(CatalogImage live, long unixTimeMs) {
+    return above(Restore.highest(live), Restore.base(unixTimeMs));
   }
 
   /**

@@ -218,6 +218,7 @@ public final class Catalog {
 
   private void skipTo(long base) {
     floor = base;
+    term = base; // Nodes ignore a term below one that they have heard of.
     if (hasHadCollections()) {
       lastCollectionId = base; // A new cluster keeps its own, by which a restore knows it.
     }

@@ -155,9 +155,9 @@ public final class CellFence {
         && (!(hasUnseenSkip || cells().hasUnseenBreak()) || isAlone() || isCleared());
   }
 
-  /** A lone coordinator's skip raises versions as a break does, so {@link #passes} hides it too. */
+  /** A skip raises versions as a break does, so {@link #passes} hides it too. */
   public void withholdUntilRecognised() {
-    hasUnseenSkip = !isAlone();
+    hasUnseenSkip = !isAlone() && testimony() != Testimony.WITNESS;
   }
 
   /** The catalog's list of cells. */

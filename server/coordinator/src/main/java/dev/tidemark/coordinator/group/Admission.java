@@ -79,9 +79,24 @@ final class Admission {
     if (needsWitness(round) && !consultWitness()) {
       return Optional.of(AWAITS_WITNESS);
     }
-    return leaps(round)
-        ? Optional.of("until its term is past any that the lost disks may have")
+    if (leaps(round)) {
+      return Optional.of("until its term is past any that the lost disks may have");
+    }
+    return restsOnDisksAlone(round) && !allKnowOfSkip(round)
+        ? Optional.of("until every member knows that a majority has restarted")
         : Optional.empty();
+  }
+
+  /** A member with no entries may only be the last of a new group to pass. */
+  private boolean restsOnDisksAlone(RollCall round) {
+    String self = roster.self().id();
+    return round.isHeld(self) && round.hasEntries(self) && !round.doubtfulMajority().isEmpty();
+  }
+
+  /** Whoever comes to lead must log it, and that may be a member that has not restarted. */
+  private boolean allKnowOfSkip(RollCall round) {
+    long order = roster.orderSkip().ordered();
+    return round.heard().stream().allMatch(status -> status.skips().ordered() >= order);
   }
 
   /**

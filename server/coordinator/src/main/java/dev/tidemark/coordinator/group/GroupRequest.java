@@ -21,13 +21,19 @@ public sealed interface GroupRequest {
    * @param forcedAtMs as in {@link Roster#forcedAtMs}
    * @param applied the last entry that the sender has applied, if it leads
    */
-  record Poll(long group, List<Member> roster, Set<String> givenUp, long forcedAtMs, long applied)
+  record Poll(
+      long group,
+      List<Member> roster,
+      Set<String> givenUp,
+      long forcedAtMs,
+      long applied,
+      SkipOrders skips)
       implements GroupRequest {
     public static final long NOT_LEADING = -1;
 
     /** An operator's. */
     static Poll of(long group, List<Member> roster, Set<String> givenUp) {
-      return new Poll(group, roster, givenUp, 0, NOT_LEADING);
+      return new Poll(group, roster, givenUp, 0, NOT_LEADING, SkipOrders.NONE);
     }
   }
 

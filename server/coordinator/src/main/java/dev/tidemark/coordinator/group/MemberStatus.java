@@ -28,7 +28,8 @@ public record MemberStatus(
     long forcedAtMs,
     List<Member> roster,
     boolean lostLeader,
-    Fitness fitness) {
+    Fitness fitness,
+    SkipOrders skips) {
 
   /** Whether it has passed the gate, so that its log holds all that it ever confirmed. */
   public boolean caughtUp() {

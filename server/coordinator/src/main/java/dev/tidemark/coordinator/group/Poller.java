@@ -82,7 +82,12 @@ public final class Poller {
   private Map<String, MemberStatus> tellOthers(long applied) {
     var request =
         new GroupRequest.Poll(
-            roster.group(), roster.members(), Set.of(), roster.forcedAtMs(), applied);
+            roster.group(),
+            roster.members(),
+            Set.of(),
+            roster.forcedAtMs(),
+            applied,
+            roster.skips());
     return poll(network, Member.addresses(roster.others()), request);
   }
 
@@ -96,6 +101,7 @@ public final class Poller {
     for (MemberStatus answer : answers.values()) {
       roster.merge(answer.group(), answer.roster());
       roster.forced(answer.group(), answer.forcedAtMs());
+      roster.learn(answer.group(), answer.skips());
     }
     MemberStatus self = own.get();
     answers.put(self.member().id(), self);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -49,6 +50,8 @@ public final class Roster {
 
   /** Not saved: an operator's word holds for the disks that were there when it was given. */
   private final Set<String> givenUp = ConcurrentHashMap.newKeySet();
+
+  private final AtomicReference<SkipOrders> skips = new AtomicReference<>(SkipOrders.NONE);
 
   private Consumer<List<Member>> watcher = _ -> {};
 
@@ -150,6 +153,20 @@ public final class Roster {
   public synchronized long forceNow() throws IOException {
     forced(group, Math.max(System.currentTimeMillis(), forcedAtMs + 1));
     return forcedAtMs;
+  }
+
+  public SkipOrders skips() {
+    return Objects.requireNonNull(skips.get());
+  }
+
+  public SkipOrders orderSkip() {
+    return skips.updateAndGet(known -> known.order(System.currentTimeMillis()));
+  }
+
+  public void learn(long ofGroup, SkipOrders heard) {
+    if (!isForeign(ofGroup)) {
+      skips.accumulateAndGet(heard, SkipOrders::merge);
+    }
   }
 
   public void giveUp(Set<String> ids) {

@@ -296,6 +296,7 @@ public final class ReplicatedLog implements Closeable {
     }
     roster.merge(poll.group(), poll.roster());
     roster.forced(poll.group(), poll.forcedAtMs());
+    roster.learn(poll.group(), poll.skips());
     roster.giveUp(poll.givenUp());
     return Format.encode(status());
   }
@@ -321,7 +322,8 @@ public final class ReplicatedLog implements Closeable {
         roster.forcedAtMs(),
         members,
         handOver.hasLostLeader(),
-        fitness());
+        fitness(),
+        roster.skips());
   }
 
   Fitness fitness() {

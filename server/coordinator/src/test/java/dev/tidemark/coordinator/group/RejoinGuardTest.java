@@ -26,7 +26,8 @@ class RejoinGuardTest {
         0,
         List.of(),
         false,
-        new Fitness(0, 0, Reach.Count.NONE));
+        new Fitness(0, 0, Reach.Count.NONE),
+        SkipOrders.NONE);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.RejoinGuard;
+import dev.tidemark.coordinator.group.SkipOrders;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Reach;
 import java.io.IOException;
@@ -110,7 +111,8 @@ class HandOverTest {
         0,
         five,
         lostLeader,
-        new Fitness(0, 0, Reach.Count.NONE));
+        new Fitness(0, 0, Reach.Count.NONE),
+        SkipOrders.NONE);
   }
 
   @Test

@@ -56,6 +56,21 @@ class OldDiskTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} of three")
+  @ValueSource(ints = {1, 2, 3})
+  void everyMemberKnowsThatNumbersMustSkipOnceAMajorityHasRestarted(int count) throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.assertNothingLost();
+      for (String id : group.ids().subList(0, count)) {
+        group.stop(id);
+      }
+      group.startAll();
+      assertThat(group.ids())
+          .map(id -> group.get(id).log.status().skips().isOwed())
+          .containsOnly(count > 1);
+    }
+  }
+
   /** As when it was killed just after it had called an election. */
   @Test
   void aMemberThatRestartsInALaterTermThanTheLeadersCatchesUp() throws IOException {
