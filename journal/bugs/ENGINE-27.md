@@ -14,4 +14,4 @@
 
 **Tests.** In `OpaqueCompactionTest`: `aSealIsWithdrawnOnlyAfterThoseThatBuildOnIt`, `aCopyThatHasBuiltOnASealMissesItsWithdrawal`, `aDraftsSealIsWithdrawnWholeWhateverIsWrittenMeanwhile` and `aCopyThatNeverHadWhatASealRemovesCannotWithdrawIt`. Each fails without the fix.
 
-**Left.** The copy is recognized by the collection's waiting seal. Once the collection has withdrawn that, the copy takes the withdrawal and lacks both segments. Its publish then gets 409, unless it discards changes.
+**A second fix.** The first recognized a copy by the collection's waiting seal, and so missed one that the collection had since withdrawn, or had already served. A cut of the saved rows now lists the seals that can still be withdrawn whole, and a copy, a publish or a rollback refuses any other. The three tests that follow the last one above have those cases.

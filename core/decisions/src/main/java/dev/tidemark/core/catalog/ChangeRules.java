@@ -3,7 +3,6 @@ package dev.tidemark.core.catalog;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
@@ -82,11 +81,11 @@ public final class ChangeRules {
       case Change.Swap swap -> checkSwap(state, swap);
       case Change.Fold fold -> checkFold(state, fold);
       case Change.Flush flush -> checkFlush(state, flush);
-      case Change.Withdraw(long seal) -> checkWithdraw(catalog, state, seal);
+      case Change.Withdraw(long seal) -> checkWithdraw(state, seal);
     }
   }
 
-  private static void checkWithdraw(Catalog catalog, CollectionState state, long seal) {
+  private static void checkWithdraw(CollectionState state, long seal) {
     if (!state.spec().opaque()) {
       throw bad("only a seal of an opaque collection can be withdrawn");
     }
@@ -99,12 +98,15 @@ public final class ChangeRules {
           "withdraw seal %d first, since it names a segment that seal %d adds or reindexes"
               .formatted(later.get(), seal));
     }
-    if (state.draft() != null
-        && withdrawal.lacksAlterationsOf(
-            catalog.collection(DraftName.owner(state.spec().name())).orElseThrow())) {
+    if (!withdrawal.isWhole()) {
       throw conflict(
-          "this draft never had what seal %d removes or replaces; withdraw that seal from the collection, and make the draft again"
-              .formatted(seal));
+          "%s has the segments of seal %d, but not what that may have removed or replaced; %s"
+              .formatted(
+                  state.spec().name(),
+                  seal,
+                  state.draft() != null
+                      ? "make the draft again"
+                      : "submit a compaction in place of the bad segment"));
     }
   }
 

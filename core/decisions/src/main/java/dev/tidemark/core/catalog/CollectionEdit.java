@@ -248,7 +248,8 @@ final class CollectionEdit {
     rewrite = 0;
     orderedAt = 0;
     sources = rows.sources();
-    transfer(Transfer.Kind.EDITION, rows.spec(), rows.pieces());
+    bring(Transfer.Kind.EDITION, rows.spec(), rows.pieces(), 0, rows.withdrawable());
+    sealed();
   }
 
   /** Fills a new draft: with the very segments if it can read them, and else shard by shard. */
@@ -258,7 +259,8 @@ final class CollectionEdit {
             .filter(piece -> !piece.isSummary() || spec.hasLayoutOf(rows.spec()))
             .toList();
     if (spec.readsSegmentsOf(rows.spec())) {
-      openEdition(new SavedRows(spec, rows.through(), pieces, rows.sources()), 0);
+      openEdition(
+          new SavedRows(spec, rows.through(), pieces, rows.sources(), rows.withdrawable()), 0);
       return;
     }
     sources = rows.sources();
@@ -315,13 +317,22 @@ final class CollectionEdit {
 
   /** Gives a draft, as its own next change, what a worker is to make of these pieces. */
   void convert(Transfer.Kind kind, CollectionSpec source, List<Piece> pieces, long after) {
+    bring(kind, source, pieces, after, List.of());
+  }
+
+  private void bring(
+      Transfer.Kind kind,
+      CollectionSpec source,
+      List<Piece> pieces,
+      long after,
+      List<Long> withdrawable) {
     List<ShardSet> shards = pieces.stream().map(Piece::shards).toList();
     lastSeal = ++lastChange;
     waiting.add(
         new Waiting.Seal(
             lastChange,
             rename(pieces.stream().map(Piece::segment).toList()),
-            new Transfer(kind, source, shards, spec.shards(), after)));
+            new Transfer(kind, source, shards, spec.shards(), after, withdrawable)));
   }
 
   /** Marks the seals that this record has added. */

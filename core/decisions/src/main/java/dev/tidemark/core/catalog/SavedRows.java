@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -20,9 +22,23 @@ import java.util.stream.Stream;
  *
  * @param through the newest write among them
  * @param pieces the last is a {@link TailCut}, if there was a tail and no worker has built that yet
+ * @param withdrawable as in {@link Withdrawal#keptByCutOf}
  */
 public record SavedRows(
-    CollectionSpec spec, long through, List<Piece> pieces, Map<String, Long> sources) {
+    CollectionSpec spec,
+    long through,
+    List<Piece> pieces,
+    Map<String, Long> sources,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> withdrawable) {
+  public SavedRows {
+    withdrawable = Objects.requireNonNullElse(withdrawable, List.of()); // Formats 1 to 4 have none.
+  }
+
+  public SavedRows(
+      CollectionSpec spec, long through, List<Piece> pieces, Map<String, Long> sources) {
+    this(spec, through, pieces, sources, List.of());
+  }
+
   /** Of a collection, or of a draft that has nothing left to convert. */
   public static SavedRows of(CollectionState state) {
     return of(state, Catalog.FORMAT);
@@ -37,7 +53,12 @@ public record SavedRows(
     Version all = Step.from(state.current(), 0, kept).version();
     List<TailEntry> tail = state.tail().all().after(all.tail().flushed());
     if (tail.isEmpty()) {
-      return new SavedRows(state.newestSpec(), all.through(), all.pieces(), state.sources());
+      return new SavedRows(
+          state.newestSpec(),
+          all.through(),
+          all.pieces(),
+          state.sources(),
+          Withdrawal.keptByCutOf(state));
     }
     List<Piece> pieces =
         Stream.concat(all.pieces().stream(), Stream.of(state.cutOf(tail))).toList();

@@ -252,7 +252,8 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     Draft lifted = edit.draft().with(taken == null ? trail : trail.takenOnlyUpTo(taken));
     SavedRows own = overlay.beneath();
     CollectionSpec spec = taken == null ? before.newestSpec() : own.spec();
-    edit.openEdition(new SavedRows(spec, own.through(), own.pieces(), before.sources()), 0);
+    edit.openEdition(
+        new SavedRows(spec, own.through(), own.pieces(), before.sources(), own.withdrawable()), 0);
     edit.set(lifted);
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Marks a waiting seal whose segments come from another line of versions.
@@ -13,13 +14,19 @@ import java.util.List;
  * @param placedShards how many shards the placement had when it was saved
  * @param after of the seals that come from a trail: the collection's last seal before the writes
  *     that they carry
+ * @param withdrawable of an edition, as in {@link Withdrawal#keptByCutOf}
  */
 public record Transfer(
     Kind kind,
     CollectionSpec spec,
     List<ShardSet> shards,
     int placedShards,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long after) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long after,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> withdrawable) {
+  public Transfer {
+    withdrawable = Objects.requireNonNullElse(withdrawable, List.of()); // Formats 1 to 4 have none.
+  }
+
   /** What is to become of the segments. */
   public enum Kind {
     /** They replace all earlier rows, and their definition becomes the collection's. */

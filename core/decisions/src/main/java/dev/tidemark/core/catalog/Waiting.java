@@ -64,7 +64,8 @@ public sealed interface Waiting {
       return new Seal(
           number,
           pieces.stream().map(Piece::segment).toList(),
-          new Transfer(kind, spec, pieces.stream().map(Piece::shards).toList(), placedShards, 0));
+          new Transfer(
+              kind, spec, pieces.stream().map(Piece::shards).toList(), placedShards, 0, List.of()));
     }
 
     Seal with(Followed mark) {
@@ -82,7 +83,8 @@ public sealed interface Waiting {
                   transfer.spec(),
                   shards,
                   transfer.placedShards(),
-                  transfer.after());
+                  transfer.after(),
+                  transfer.withdrawable());
       return new Seal(number, others, from, followed, left);
     }
 

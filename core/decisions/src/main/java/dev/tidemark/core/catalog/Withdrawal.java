@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Takes back an opaque collection's seal, whose file its engine may refuse.
@@ -68,12 +69,37 @@ public record Withdrawal(Waiting.Seal from, long number) {
     return ids;
   }
 
-  /** Whether it is a draft's copy of a collection's seal, made with that one's alterations done. */
-  public boolean lacksAlterationsOf(CollectionState collection) {
-    return from.opensEdition()
-        && objects().stream()
-            .flatMap(object -> of(collection, object).stream())
-            .anyMatch(original -> !original.from().alterations().isEmpty());
+  /**
+   * Whether it leaves the rows as they were before the seal. An edition has only the segments that
+   * were left in the end, so it cannot bring back one that the seal replaced ({@code
+   * OpaqueCompactionTest}).
+   */
+  public boolean isWhole() {
+    Transfer transfer = from.transfer();
+    return transfer == null || !from.opensEdition() || transfer.withdrawable().contains(number);
+  }
+
+  /**
+   * The seals that an edition of a collection's saved rows can still withdraw: those that wait,
+   * only add segments, and have none that a later seal alters.
+   */
+  static List<Long> keptByCutOf(CollectionState state) {
+    if (!state.spec().opaque()) {
+      return List.of();
+    }
+    Set<Long> altered = Alterations.waitingIn(state);
+    var plain = new TreeMap<Long, Boolean>();
+    for (Waiting change : state.waiting()) {
+      if (change instanceof Waiting.Seal seal && seal.alterations().isEmpty()) {
+        for (Segment segment : seal.segments()) {
+          boolean whole = new Withdrawal(seal, segment.change()).isWhole();
+          plain.merge(
+              segment.change(), whole && !altered.contains(segment.id()), Boolean::logicalAnd);
+        }
+      }
+    }
+    plain.values().removeIf(Boolean.FALSE::equals);
+    return List.copyOf(plain.keySet());
   }
 
   /** It stays even if it is empty, since queries wait for its number. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -240,7 +239,6 @@ class OpaqueCompactionTest {
   }
 
   @Test
-  @KnownBug(id = "ENGINE-27", fails = "Expecting code to raise a throwable")
   void norCanItOnceTheCollectionHasWithdrawnIt() {
     seal(SHOP, Map.of(0, 1));
     stopLoading();
@@ -248,6 +246,29 @@ class OpaqueCompactionTest {
     makeFollowingCopy();
     submit(new Change.Withdraw(bad));
     assertThatThrownBy(() -> submit(DRAFT, new Change.Withdraw(bad)))
+        .hasMessageContaining("make the draft again");
+  }
+
+  @Test
+  void norOneThatWasServedBeforeTheCopyWasMade() {
+    seal(SHOP, Map.of(0, 1));
+    long served = submit(SHOP, replacing(SHOP, 1, Map.of(0, 2)));
+    stopLoading();
+    long plain = submit(SHOP, new Change.Seal(segments(SHOP, Map.of(1, 1))));
+    makeFollowingCopy();
+    assertThatThrownBy(() -> submit(DRAFT, new Change.Withdraw(served)))
+        .hasMessageContaining("make the draft again");
+    submit(DRAFT, new Change.Withdraw(plain));
+    assertThat(shownBy(saved(DRAFT))).isEqualTo(Map.of(0, 2));
+  }
+
+  @Test
+  void norOneThatALaterSealHadBuiltOnByThen() {
+    stopLoading();
+    long first = submit(SHOP, new Change.Seal(segments(SHOP, Map.of(0, 1, 1, 1))));
+    submit(SHOP, replacing(SHOP, 1, Map.of(0, 2)));
+    makeFollowingCopy();
+    assertThatThrownBy(() -> submit(DRAFT, new Change.Withdraw(first)))
         .hasMessageContaining("make the draft again");
   }
 

@@ -98,6 +98,7 @@ record Replacements(CollectionState collection, CollectionState draft) {
     return objects.stream()
         .findFirst()
         .flatMap(any -> Withdrawal.of(draft, any))
+        .filter(Withdrawal::isWhole)
         .filter(twin -> twin.objects().equals(objects) && twin.builtOnBy(draft).isEmpty())
         .filter(twin -> twin.from().alterations().size() == withdrawal.from().alterations().size())
         .map(twin -> new Change.Withdraw(twin.number()));

@@ -37,7 +37,7 @@ record PipelineRemedy(CollectionState state, StoredObject object) {
     if (!state.spec().opaque() || (seal.opensEdition() && state.draft() == null)) {
       return Optional.empty();
     }
-    return Withdrawal.of(state, object).map(this::withdrawal);
+    return Withdrawal.of(state, object).filter(Withdrawal::isWhole).map(this::withdrawal);
   }
 
   private String withdrawal(Withdrawal of) {
