@@ -131,11 +131,13 @@ public final class CellFence {
 
   /**
    * With these an operator sees what is wrong, writes off or restores a cell that will never
-   * answer, and restores into a cell that is refused, for which it needs a store.
+   * answer, and restores into a cell that is refused, for which it needs a store. If one of them
+   * times out, its node passes on no other until it has fenced that.
    */
   private static boolean isNeededToMend(Call<?> call) {
     return call instanceof Call.Cluster
         || call instanceof Call.Replacing
+        || (call instanceof Call.Fence fence && fence.collection().isEmpty())
         || call instanceof Call.WhichStore
         || call instanceof Call.Restamp;
   }

@@ -55,6 +55,16 @@ class CellFenceTest {
   }
 
   @Test
+  void aCellThatWaitsLetsANodeFenceAnOperatorsCallButNoWrite() {
+    steadyMs += CellFence.SLEEP_MS;
+    var fenced = CompletableFuture.completedFuture(new Call.Fenced());
+    String ofForget = Call.collectionOf(new Call.ForgetCell("west", 1, false));
+    assertThat(fence.guard(new Call.Fence(ofForget, List.of("key")), () -> fenced)).isCompleted();
+    assertThat(fence.guard(new Call.Fence("shop", List.of("key")), () -> fenced))
+        .isCompletedExceptionally();
+  }
+
+  @Test
   void anAnswerThatWasOnItsWayWhenTheCellFellAsleepIsWithheld() {
     var saved = new CompletableFuture<Call.Confirmed>();
     var outcome = fence.guard(READ, () -> saved);
