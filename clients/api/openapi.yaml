@@ -1271,7 +1271,31 @@ components:
           description: The text and keyword fields to search, and what each counts for. By default all text.
           type: object
           additionalProperties: {type: number, minimum: 0, maximum: 1000}
-        boost: {$ref: '#/components/schemas/Boost'}
+        boost:
+          description: One boost, or several whose factors multiply.
+          oneOf:
+            - {$ref: '#/components/schemas/Boost'}
+            - {type: array, maxItems: 32, items: {$ref: '#/components/schemas/Boost'}}
+        scope:
+          description: Filters that apply before a query loosens, as if there were no other rows.
+          type: array
+          maxItems: 64
+          items: {$ref: '#/components/schemas/Filter'}
+        phrases:
+          description: The words of each must occur together and in order. They have 4,096 characters in all at most.
+          type: array
+          maxItems: 256
+          items: {type: string, maxLength: 1024}
+        without:
+          description: Words, or phrases, that must not occur. They have 4,096 characters in all at most.
+          type: array
+          maxItems: 256
+          items: {type: string, maxLength: 1024}
+        promote:
+          description: These rows come first, in this order, if they pass the scope and filters.
+          type: array
+          maxItems: 1000
+          items: {type: string, minLength: 1}
         stats:
           description: The numbers and dates whose range among the matches is wanted.
           type: array
@@ -1289,7 +1313,11 @@ components:
           type: array
           maxItems: 4
           items: {$ref: '#/components/schemas/Sort'}
-        facets: {type: array, maxItems: 16, items: {type: string}}
+        facets:
+          description: A field's name stands for a facet of all its values.
+          type: array
+          maxItems: 16
+          items: {oneOf: [{type: string}, {$ref: '#/components/schemas/Facet'}]}
         facet_size:
           description: How many of each facet's most frequent values to return.
           type: integer
@@ -1360,13 +1388,31 @@ components:
         cursor: {description: 'Names this version, if the query pinned it.', type: string}
 
     Boost:
-      description: Blends a number into the rank. Each tenfold rise adds a quarter, times the weight.
+      description: >-
+        Multiplies relevance, by either a field or a filter. Each tenfold rise of the field adds a
+        quarter of the weight, and passing the filter adds all of it. A negative weight buries.
+      type: object
+      additionalProperties: false
+      properties:
+        field: {type: string}
+        filter: {type: array, maxItems: 64, items: {$ref: '#/components/schemas/Filter'}}
+        weight: {type: number, minimum: -1000, maximum: 1000, default: 1}
+
+    Facet:
       type: object
       additionalProperties: false
       required: [field]
       properties:
         field: {type: string}
-        weight: {type: number, minimum: -1000, maximum: 1000, default: 1}
+        ranges:
+          description: Rising bounds of a number or date. It counts below, between and above them.
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items: {$ref: '#/components/schemas/Value'}
+        prefix: {description: Counts only the values of a keyword that start with this., type: string}
+        count: {description: Groups are those of group_by., type: string, enum: [rows, groups], default: rows}
+        name: {description: Its key in the answer. By default the field's., type: string, maxLength: 64}
 
     Filter:
       description: >-
@@ -1394,8 +1440,8 @@ components:
       additionalProperties: false
       required: [field]
       properties:
-        field: {type: string}
-        order: {type: string, enum: [asc, desc], default: asc}
+        field: {description: 'A field, `id` (ascending only) or `_score` (descending only).', type: string}
+        order: {description: 'By default asc, and desc for `_score`.', type: string, enum: [asc, desc]}
 
     VectorQuery:
       description: The nearest matching rows by cosine similarity. Not with cursor or pin, and with sort only beside query or min_similarity.
@@ -1436,7 +1482,7 @@ components:
           $ref: '#/components/schemas/Count'
         hits: {type: array, items: {$ref: '#/components/schemas/Hit'}}
         facets:
-          description: Each facet's values, by falling count and then by value.
+          description: Each facet's values, by falling count and then by value, or all its ranges in order.
           type: object
           additionalProperties: {type: array, items: {$ref: '#/components/schemas/FacetCount'}}
         cursor: {description: 'Asks for the next page, if there may be one.', type: string}
@@ -1482,8 +1528,16 @@ components:
       type: object
       required: [value, count]
       properties:
-        value: {$ref: '#/components/schemas/Value'}
+        value:
+          description: For a range, a label such as `10..50`.
+          $ref: '#/components/schemas/Value'
         count: {$ref: '#/components/schemas/Count'}
+        gte:
+          description: Where a range starts, unless it is the first.
+          $ref: '#/components/schemas/Value'
+        lt:
+          description: Where a range ends, unless it is the last.
+          $ref: '#/components/schemas/Value'
 
     VersionListing:
       type: object

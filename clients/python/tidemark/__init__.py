@@ -2,11 +2,13 @@
 
 from .client import Tidemark
 from .errors import TidemarkError
-from .types import Answer, EngineAnswer, Hit, Json, Search, VectorQuery
+from .types import Answer, Boost, EngineAnswer, Facet, Hit, Json, Search, VectorQuery
 
 __all__ = [
     "Answer",
+    "Boost",
     "EngineAnswer",
+    "Facet",
     "Hit",
     "Json",
     "Search",

@@ -1,6 +1,7 @@
 """The JSON of the HTTP interface, whose OpenAPI file says what each key means."""
 
-from typing import Any, NotRequired, TypedDict
+from collections.abc import Sequence
+from typing import Any, Literal, NotRequired, TypedDict
 
 Json = dict[str, Any]
 
@@ -13,16 +14,34 @@ class VectorQuery(TypedDict):
     nearest: NotRequired[int]
 
 
+class Boost(TypedDict, total=False):
+    field: str
+    filter: list[Json]
+    weight: float
+
+
+class Facet(TypedDict):
+    field: str
+    ranges: NotRequired[Sequence[float | str]]
+    prefix: NotRequired[str]
+    count: NotRequired[Literal["rows", "groups"]]
+    name: NotRequired[str]
+
+
 class Search(TypedDict, total=False):
     text: str
     query: str
     weights: dict[str, float]
-    boost: Json
+    boost: Boost | Json | Sequence[Boost | Json]
+    scope: list[Json]
+    phrases: list[str]
+    without: list[str]
+    promote: list[str]
     filter: list[Json]
     ids: list[str]
     vector: VectorQuery | Json
     sort: list[Json]
-    facets: list[str]
+    facets: Sequence[str | Facet | Json]
     facet_size: int
     stats: list[str]
     group_by: str

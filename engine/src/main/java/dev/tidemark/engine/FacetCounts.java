@@ -9,12 +9,17 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The count of every value of one field. No part of a search leaves a value out, which is what
- * makes the merged counts exact. Values are {@link SortableBytes}.
+ * makes the merged counts exact. Values are a {@link FacetPlan}'s keys.
+ *
+ * <p>A group may have rows in any part. So where groups are counted, it keeps a 64-bit hash of each
+ * <em>pair</em> of a value and a group, and a pair that two parts have counts once.
  */
 public final class FacetCounts {
   /** A search is refused if its matches have more distinct values than this in all its facets. */
@@ -23,15 +28,25 @@ public final class FacetCounts {
   /** Or if those values take more bytes than this. */
   public static final int MAX_BYTES = 8 << 20;
 
+  /** Or if they have more pairs than this. */
+  public static final int MAX_PAIRS = 1_000_000;
+
+  /** What a pair takes in its table, at its emptiest. */
+  private static final int PAIR_BYTES = 32;
+
   private static final int PAST_THE_LIMIT = -1;
 
   private final ValueCounts values = new ValueCounts();
   private final Room room;
 
+  /** The entry of each pair's value. It is made with the first pair. */
+  private @Nullable LongIntHashMap pairs;
+
   /** What the facets of one search hold between them. */
   private static final class Room {
     int values;
     int bytes;
+    int pairs;
 
     /** Counting then stops. Only the merge knows whether these rows are among the matches. */
     boolean passed;
@@ -49,17 +64,35 @@ public final class FacetCounts {
     return List.of(counts);
   }
 
-  public void add(byte[] value, long count) {
+  /** Returns the value's entry, for {@link #addPair}. */
+  public int add(byte[] value, long count) {
     var words = new long[ValueCounts.wordsOf(value.length)];
     var padded = ByteBuffer.wrap(Arrays.copyOf(value, Long.BYTES * words.length));
     Arrays.setAll(words, _ -> padded.getLong());
-    add(words, value.length, count);
+    return add(words, value.length, count);
   }
 
   /** Adds a value of {@code length} bytes, given as big-endian words padded with zeros. */
-  public void add(long[] words, int length, long count) {
-    if (!room.passed && values.add(words, 0, length, count)) {
-      takeRoom(length);
+  public int add(long[] words, int length, long count) {
+    int end = values.end();
+    return room.passed ? 0 : takeRoomIfNew(values.add(words, 0, length, count), end);
+  }
+
+  public boolean isPastLimit() {
+    return room.passed;
+  }
+
+  /** Counts a row that is a group by itself. */
+  public void addOne(int entry) {
+    if (!room.passed) {
+      values.addTo(entry, 1);
+    }
+  }
+
+  /** Counts a group for a value, unless it has been. */
+  public void addPair(int entry, long pair) {
+    if (note(entry, pair)) {
+      addOne(entry);
     }
   }
 
@@ -68,15 +101,34 @@ public final class FacetCounts {
     for (int entry = 0;
         !room.passed && entry < other.values.end();
         entry = other.values.next(entry)) {
-      if (values.add(other.values, entry)) {
-        takeRoom(other.values.length(entry));
+      int end = values.end();
+      takeRoomIfNew(values.add(other.values, entry, other.values.count(entry)), end);
+    }
+    if (other.pairs != null && !room.passed) {
+      for (LongIntHashMap.LongIntCursor pair : other.pairs) {
+        // The sum above has counted it, whether or not it is new here.
+        addPair(values.add(other.values, pair.value, -1), pair.key);
       }
     }
   }
 
-  private void takeRoom(int length) {
-    room.bytes += length;
-    room.passed = ++room.values > MAX_VALUES || room.bytes > MAX_BYTES;
+  /** Returns the entry, which is new if it is at what was the {@code end}. */
+  private int takeRoomIfNew(int entry, int end) {
+    if (entry == end) {
+      room.bytes += values.length(entry);
+      room.passed = ++room.values > MAX_VALUES || room.bytes > MAX_BYTES;
+    }
+    return entry;
+  }
+
+  /** Notes a pair, and says whether it is the first time. */
+  private boolean note(int entry, long pair) {
+    pairs = pairs == null ? new LongIntHashMap() : pairs;
+    if (room.passed || !pairs.putIfAbsent(pair, entry)) {
+      return false;
+    }
+    room.passed = ++room.pairs > MAX_PAIRS;
+    return true;
   }
 
   /** The most frequent values, by falling count and then by value. */
@@ -84,8 +136,8 @@ public final class FacetCounts {
     if (room.passed) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,
-          "facets: the matches have over %d distinct values, or %d bytes of them"
-              .formatted(MAX_VALUES, MAX_BYTES));
+          "facets: the matches have over %d distinct values, or %d bytes of them, or %d pairs of a value and a group"
+              .formatted(MAX_VALUES, MAX_BYTES, MAX_PAIRS));
     }
     var worstFirst = new PriorityQueue<Integer>((a, b) -> order(b, a));
     for (int entry = 0; entry < values.end(); entry = values.next(entry)) {
@@ -116,6 +168,15 @@ public final class FacetCounts {
       Partial.writeBytes(out, values.value(entry));
       out.writeVLong(values.count(entry));
     }
+    if (pairs == null || room.passed) {
+      out.writeVInt(0);
+      return;
+    }
+    out.writeVInt(pairs.size());
+    for (LongIntHashMap.LongIntCursor pair : pairs) {
+      out.writeVInt(pair.value); // The reader adds the values in order, so its entries are these.
+      out.writeLong(pair.key);
+    }
   }
 
   void read(DataInput in) throws IOException {
@@ -124,9 +185,12 @@ public final class FacetCounts {
     for (int left = size; left > 0; left--) {
       add(Partial.readBytes(in), in.readVLong());
     }
+    for (int left = in.readVInt(); left > 0; left--) {
+      note(in.readVInt(), in.readLong());
+    }
   }
 
   public long heapBytes() {
-    return values.heapBytes();
+    return values.heapBytes() + (pairs == null ? 0 : (long) PAIR_BYTES * pairs.size());
   }
 }

@@ -2,12 +2,10 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.Hit;
 import dev.tidemark.engine.Partial.Ranked;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Scores a hybrid search's hits by reciprocal rank fusion, which needs no scale that words and
@@ -52,15 +50,18 @@ final class Fusion {
     return 1f / (DAMPING + 1 + place);
   }
 
-  /** Under a {@code sort} the places say nothing of the words, so no hit has a score. */
+  /** In an order without the score the places say nothing of the words, so no hit has one. */
   private static Ranked scored(Query query, Ranked ranked, float score) {
     Hit hit = ranked.hit();
-    boolean sorted = !query.request().sort().isEmpty();
-    List<byte @Nullable []> values = List.of(SortableBytes.of((double) score));
-    byte[] id = hit.id().getBytes(StandardCharsets.UTF_8);
+    Ordering ordering = query.ordering();
+    Ordering.Parts parts = ordering.parts(ranked.position());
+    int key = ordering.scoreKey();
+    if (key >= 0) {
+      parts.values().set(key, SortableBytes.of((double) score));
+    }
     return new Ranked(
-        sorted ? ranked.position() : query.ordering().position(new Ordering.Parts(values, id)),
-        new Hit(hit.id(), sorted ? 0 : score, hit.row(), hit.highlight()),
+        ordering.position(parts),
+        new Hit(hit.id(), key < 0 ? 0 : score, hit.row(), hit.highlight()),
         ranked.group());
   }
 }

@@ -30,7 +30,12 @@ public final class Groups {
 
   /** Returns whether the value is new. */
   public boolean add(byte[] value) {
-    return add(StringHelper.murmurhash3_x64_128(value, 0, value.length, 0)[0]);
+    return add(hashOf(value));
+  }
+
+  /** The same in every process. */
+  public static long hashOf(byte[] value) {
+    return StringHelper.murmurhash3_x64_128(value, 0, value.length, 0)[0];
   }
 
   private boolean add(long hash) {

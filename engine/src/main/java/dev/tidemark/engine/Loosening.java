@@ -53,7 +53,7 @@ public record Loosening(
       return looser(all);
     }
     boolean anyPasses = all.firstPassing() != Census.NO_LEVEL && all.firstPassing() <= settled;
-    if (anyPasses || query.request().filter().isEmpty() || round == Round.NEAREST_PASSING) {
+    if (anyPasses || !query.isFiltered() || round == Round.NEAREST_PASSING) {
       return this;
     }
     if (!seeksPassingRow()) {

@@ -28,7 +28,10 @@ public record Matches(
     List<FacetCounts> facets,
     List<Range> ranges,
     @Nullable Groups groups) {
-  /** A hybrid search's near rows, which always count, and in no other level's total. */
+  /** The rows of {@code promote}, which always count, and in no other level's total. */
+  public static final int PROMOTED = -2;
+
+  /** A hybrid search's near rows, which always count, and in no later level's total. */
   public static final int NEAREST = -1;
 
   public static final int ALL_WORDS = 0;

@@ -104,7 +104,7 @@ final class Merge {
     for (Matches matches : settled) {
       total += matches.total();
     }
-    List<Ranked> best = query.isHybrid() ? fuse() : best(_ -> true);
+    List<Ranked> best = afterPromoted(query.isHybrid() ? fuse() : best(Merge::isOrdinary));
     checkBytes(best);
     int end = Math.min(best.size(), request.offset() + request.limit());
     List<Ranked> page = best.subList(Math.min(end, request.offset()), end);
@@ -166,6 +166,11 @@ final class Merge {
 
   private List<Ranked> top(List<Ranked> ranked) {
     ranked.sort(Ranked.ORDER);
+    return first(ranked);
+  }
+
+  /** As many as are wanted, with one for each group. */
+  private List<Ranked> first(List<Ranked> ranked) {
     if (request.groupBy() != null) {
       var seen = new HashSet<ByteBuffer>();
       ranked.removeIf(hit -> hit.group() != null && !seen.add(ByteBuffer.wrap(hit.group())));
@@ -173,12 +178,25 @@ final class Merge {
     return ranked.subList(0, Math.min(ranked.size(), query.wanted()));
   }
 
+  private static boolean isOrdinary(Matches matches) {
+    return matches.level() >= Matches.ALL_WORDS;
+  }
+
+  /** A hybrid search ranks promoted rows among the others too, so that those keep their places. */
+  private List<Ranked> afterPromoted(List<Ranked> others) {
+    if (query.promoted().ids().isEmpty()) {
+      return others;
+    }
+    var promoted = new HashSet<>(query.promoted().ids());
+    var all = new ArrayList<>(best(matches -> matches.level() == Matches.PROMOTED));
+    others.stream().filter(each -> !promoted.contains(each.hit().id())).forEach(all::add);
+    return first(all);
+  }
+
   private List<Ranked> fuse() {
     return top(
         Fusion.of(
-            query,
-            best(matches -> matches.level() != Matches.NEAREST),
-            best(matches -> matches.level() == Matches.NEAREST)));
+            query, best(Merge::isOrdinary), best(matches -> matches.level() == Matches.NEAREST)));
   }
 
   private static void checkBytes(List<Ranked> hits) {
@@ -212,8 +230,8 @@ final class Merge {
     var merged = new LinkedHashMap<String, List<FacetCount>>();
     List<FacetCounts> sums = facetCounts();
     for (int f = 0; f < query.facets().size(); f++) {
-      Field field = query.facets().get(f);
-      merged.put(field.name(), sums.get(f).top(field.type(), request.facetSize()));
+      FacetPlan facet = query.facets().get(f);
+      merged.put(facet.name(), facet.answer(sums.get(f), request.facetSize()));
     }
     return merged;
   }

@@ -41,6 +41,19 @@ public record Ordering(List<Key> keys) {
   @SuppressWarnings("ArrayRecordComponent")
   public record Parts(List<byte @Nullable []> values, byte[] id) {}
 
+  /** The place of the score among the keys, or -1. */
+  public int scoreKey() {
+    int place = keys.size() - 1;
+    while (place >= 0 && keys.get(place).field != null) {
+      place--;
+    }
+    return place;
+  }
+
+  public boolean isByScoreAlone() {
+    return keys.size() == 1 && keys.getFirst().field == null;
+  }
+
   public byte[] position(Parts parts) {
     int length = parts.id.length + keys.size();
     for (int k = 0; k < keys.size(); k++) {

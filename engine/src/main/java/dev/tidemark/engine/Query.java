@@ -1,7 +1,6 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Checks;
-import dev.tidemark.api.Filter;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
@@ -31,8 +30,8 @@ public final class Query {
   private final SearchRequest request;
   private final List<String> words;
   private final Ordering ordering;
-  private final byte @Nullable [] after;
-  private final List<Field> facets;
+  private final PromotedIds promoted;
+  private final List<FacetPlan> facets;
   private final List<Field> stats;
   private final ShardSet shards;
   private final Loosening loosening;
@@ -44,24 +43,35 @@ public final class Query {
     if (request.text() != null && words.size() > Limits.MAX_QUERY_WORDS) {
       throw Checks.bad("text is past the limit of " + Limits.MAX_QUERY_WORDS + " words");
     }
+    ordering = findOrdering();
+    String cursor = request.cursor();
+    promoted =
+        PromotedIds.of(
+            request, ordering, cursor == null ? null : CursorText.read(spec, ordering, cursor));
+    facets = eachOnce(request.facets(), facet -> new FacetPlan(facet, spec));
+    stats = eachOnce(request.stats(), name -> Checks.field(spec, "stats", name));
+    shards = loosens() ? spec.allShards() : shardsOf(spec, request.ids());
+    loosening = later != null ? later : firstRound();
+  }
+
+  /** Where no row has a score, that key decides nothing and is left out. */
+  private Ordering findOrdering() {
+    boolean scored = !words.isEmpty() || request.vector() != null || !request.boost().isEmpty();
     var keys = new ArrayList<Ordering.Key>();
     for (Sort sort : request.sort()) {
       if (sort.byId()) {
         break; // Every ordering ends with the id.
+      } else if (!sort.byScore()) {
+        Field field = Checks.field(spec, "sort", sort.field());
+        keys.add(new Ordering.Key(field, sort.order() == Sort.Order.DESC));
+      } else if (scored && !keys.contains(Ordering.Key.SCORE)) {
+        keys.add(Ordering.Key.SCORE);
       }
-      Field field = Checks.field(spec, "sort", sort.field());
-      keys.add(new Ordering.Key(field, sort.order() == Sort.Order.DESC));
     }
-    boolean scored = !words.isEmpty() || request.vector() != null || request.boost() != null;
     if (request.sort().isEmpty() && scored) {
       keys.add(Ordering.Key.SCORE);
     }
-    ordering = new Ordering(keys);
-    after = request.cursor() == null ? null : CursorText.read(spec, ordering, request.cursor());
-    facets = fields("facets", request.facets());
-    stats = fields("stats", request.stats());
-    shards = loosens() ? spec.allShards() : shardsOf(spec, request.ids());
-    loosening = later != null ? later : firstRound();
+    return new Ordering(keys);
   }
 
   private Loosening firstRound() {
@@ -102,6 +112,19 @@ public final class Query {
     return request.query() != null && !words.isEmpty();
   }
 
+  /** Whether it has filters, phrases or excluded words, all of which narrow its matches alike. */
+  public boolean isFiltered() {
+    return !request.filter().isEmpty() || filtersByWords();
+  }
+
+  public boolean filtersByWords() {
+    return !request.phrases().isEmpty() || !request.without().isEmpty();
+  }
+
+  public PromotedIds promoted() {
+    return promoted;
+  }
+
   /** The shards that bear on the answer: all of them, unless it only looks up ids. Never none. */
   public ShardSet shards() {
     return shards;
@@ -131,9 +154,13 @@ public final class Query {
   }
 
   /** The search by vector alone that finds one list of a hybrid search's {@link Neighbours}. */
-  public Query forNeighbours(List<Filter> filters) {
+  public Query forNeighbours(boolean filtered) {
     SearchRequest.Builder nearest =
-        SearchRequest.builder().vector(vector().withMinSimilarity(null)).filter(filters);
+        SearchRequest.builder().vector(vector().withMinSimilarity(null)).scope(request.scope());
+    if (filtered) {
+      nearest.filter(request.filter()).weights(request.weights());
+      nearest.phrases(request.phrases()).without(request.without());
+    }
     return new Query(spec, nearest.select(List.of()).limit(fusedRows()).build(), null);
   }
 
@@ -154,7 +181,7 @@ public final class Query {
   /** How many hits each part must bring, of each level. */
   public int wanted() {
     int end = request.limit() == 0 ? 0 : request.offset() + request.limit();
-    return isHybrid() && request.sort().isEmpty() && end > 0 ? Math.max(end, fusedRows()) : end;
+    return isHybrid() && ordering.scoreKey() >= 0 && end > 0 ? Math.max(end, fusedRows()) : end;
   }
 
   /**
@@ -179,13 +206,13 @@ public final class Query {
     return ordering;
   }
 
-  /** The position that every hit must come after. */
+  /** The position that every hit must come after, unless it is promoted. */
   public byte @Nullable [] after() {
-    return after;
+    return promoted.othersAfter();
   }
 
-  /** The fields to count, in the order of {@link Matches#facets}. */
-  public List<Field> facets() {
+  /** In the order of {@link Matches#facets}. */
+  public List<FacetPlan> facets() {
     return facets;
   }
 
@@ -229,13 +256,12 @@ public final class Query {
     return loosens() ? loosening.next(this, Census.sum(parts, this)) : loosening;
   }
 
-  private List<Field> fields(String key, List<String> names) {
-    return names.isEmpty()
-        ? List.of()
-        : names.stream().distinct().map(name -> Checks.field(spec, key, name)).toList();
+  private static <T, R> List<R> eachOnce(List<T> given, Function<T, R> compile) {
+    return given.isEmpty() ? List.of() : given.stream().distinct().map(compile).toList();
   }
 
-  private static List<String> words(@Nullable String text) {
+  /** A text, split at white space. */
+  public static List<String> words(@Nullable String text) {
     if (text == null) {
       return List.of();
     }

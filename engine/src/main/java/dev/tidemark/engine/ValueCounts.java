@@ -31,15 +31,15 @@ final class ValueCounts {
     return (length + Long.BYTES - 1) / Long.BYTES;
   }
 
-  /** Adds to the count of the string at {@code words[from]}, and returns whether it is new. */
-  boolean add(long[] words, int from, int length, long count) {
+  /** Adds to the count of the string at {@code words[from]}, and returns its entry. */
+  int add(long[] words, int from, int length, long count) {
     int span = wordsOf(length);
     int slot = hash(words, from, length) & (slots.length - 1);
     for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
       int entry = slots[slot] - 1;
       if (length(entry) == length && hasWords(entry, words, from, span)) {
         entries[entry] += count;
-        return false;
+        return entry;
       }
     }
     if (end + WORDS + span > entries.length) {
@@ -50,17 +50,22 @@ final class ValueCounts {
     for (int w = 0; w < span; w++) {
       entries[end + WORDS + w] = words[from + w];
     }
+    int added = end;
     slots[slot] = end + 1;
     end = next(end);
     if (++size > slots.length / 2) {
       grow();
     }
-    return true;
+    return added;
   }
 
-  /** Adds an entry of another table, and returns whether it is new. */
-  boolean add(ValueCounts other, int entry) {
-    return add(other.entries, entry + WORDS, other.length(entry), other.count(entry));
+  /** Adds to the count of another table's entry, and returns this one's. */
+  int add(ValueCounts other, int entry, long count) {
+    return add(other.entries, entry + WORDS, other.length(entry), count);
+  }
+
+  void addTo(int entry, long count) {
+    entries[entry] += count;
   }
 
   int size() {

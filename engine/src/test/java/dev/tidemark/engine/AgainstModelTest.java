@@ -55,6 +55,7 @@ class AgainstModelTest {
     edits = seed % 7 >= 4 && Engine.configured().takesEdits();
     samples = new Samples(random, spec, edits ? batchRows : 3 * batchRows);
     var browsing = new Samples(new SplittableRandom(~seed), spec, 1);
+    var shopping = new Samples(new SplittableRandom(-seed), spec, batchRows);
     var rules =
         new BuildRules(spec, 0, seed % 5 == 0 ? 110_000 : 1 << 20, 120_000)
             .keepingDeletes(keepsDeletes);
@@ -92,6 +93,7 @@ class AgainstModelTest {
         }
         for (int i = 0; i < 4; i++) {
           check(browsing.browse(), whole, part, i == 0 ? some : ShardSet.EMPTY);
+          check(shopping.shopPage(), whole, part, i < 2 ? some : ShardSet.EMPTY);
         }
       }
     }
@@ -205,13 +207,17 @@ class AgainstModelTest {
 
       int to = Math.min(from + request.limit(), expected.all().size());
       assertThat(page.hits()).as("%s", request).isEqualTo(expected.all().subList(from, to));
-      assertThat(page.total()).as("%s", request).isEqualTo(expected.all().size());
+      assertThat(page.total()).as("%s", request).isEqualTo(expected.total());
       assertThat(page.facets()).as("%s", request).isEqualTo(expected.facets());
       for (String field : request.stats()) {
         assertThat(page.stats()).as("%s", request).containsEntry(field, model.stats(first, field));
       }
       if (page.cursor() == null) {
-        assertThat(to == expected.all().size() || request.limit() == 0 || request.vector() != null)
+        assertThat(
+                to == expected.all().size()
+                    || request.limit() == 0
+                    || request.vector() != null
+                    || request.groupBy() != null)
             .isTrue();
         return;
       }

@@ -22,6 +22,7 @@ class BrowsingTest extends ShelfTest {
 
   private final Model model = new Model();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final Samples shopping = new Samples(new SplittableRandom(2), Samples.spec(2), ROWS);
   private Samples samples;
   private Slice slice;
 
@@ -73,13 +74,13 @@ class BrowsingTest extends ShelfTest {
   private void check() throws IOException {
     shelf.free();
     slice = shelf.slice(shelf.spec().allShards(), slice);
-    for (int i = 0; i < 10; i++) {
-      SearchRequest drawn = samples.browse();
+    for (int i = 0; i < 14; i++) {
+      SearchRequest drawn = i < 10 ? samples.browse() : shopping.shopPage();
       SearchRequest request =
           i % 2 == 0 ? drawn : drawn.toBuilder().facets(List.of("brand")).build();
       Model.Answer expected = model.search(request);
       SearchResponse answer = shelf.search(slice, request);
-      assertThat(answer.total()).as("%s", request).isEqualTo(expected.all().size());
+      assertThat(answer.total()).as("%s", request).isEqualTo(expected.total());
       assertThat(answer.facets()).as("%s", request).isEqualTo(expected.facets());
       assertThat(answer.hits())
           .as("%s", request)

@@ -62,7 +62,7 @@ final class HybridModel {
   }
 
   private boolean passes(String id) {
-    return request.filter().stream().allMatch(filter -> QueryModel.passes(rows.get(id), filter));
+    return Model.passesFilters(rows.get(id), request);
   }
 
   private float cosine(String id) {

@@ -39,6 +39,7 @@ class LayersAgainstModelTest {
   private final List<TailEntry> tail = new ArrayList<>();
   private SplittableRandom random;
   private Samples samples;
+  private Samples shopping;
   private Shelf shelf;
   private ShardSet all;
   private boolean arrays;
@@ -57,6 +58,7 @@ class LayersAgainstModelTest {
       shelf = opened;
       all = shelf.spec().allShards();
       samples = new Samples(random, shelf.spec(), ROWS);
+      shopping = new Samples(new SplittableRandom(~seed), shelf.spec(), ROWS);
       seal(samples.batch(2 * ROWS));
       var versions = new ArrayList<Version>();
       TailParts parts = TailParts.NONE;
@@ -139,8 +141,8 @@ class LayersAgainstModelTest {
   }
 
   private void check(Version version, int searches) {
-    for (int i = 0; i < searches; i++) {
-      SearchRequest request = search();
+    for (int i = 0; i < searches + searches / 2; i++) {
+      SearchRequest request = i < searches ? search() : shopPage(i % 3 == 0);
       for (int page = 0; page < 3; page++) {
         SearchResponse expected = shelf.search(version.unpatched, request);
         assertThat(
@@ -155,6 +157,17 @@ class LayersAgainstModelTest {
         request = request.toBuilder().cursor(expected.cursor()).build();
       }
     }
+  }
+
+  private SearchRequest shopPage(boolean withQuery) {
+    SearchRequest page = shopping.shopPage();
+    return withQuery
+        ? page.toBuilder()
+            .text(null)
+            .query("oak 1")
+            .weights(Map.of("title", 1.0, "brand", 2.0))
+            .build()
+        : page;
   }
 
   private SearchRequest search() {

@@ -1,7 +1,9 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.Boost;
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.Edit;
+import dev.tidemark.api.Facet;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Hit;
@@ -10,22 +12,27 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.Stats;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Answers searches the slow and obvious way, for text of plain lower-case words. */
 final class Model {
   private final Map<String, Row> rows = new HashMap<>();
   private final Map<String, Long> revisions = new HashMap<>();
 
-  record Answer(List<Hit> all, Map<String, List<FacetCount>> facets) {}
+  record Answer(long total, List<Hit> all, Map<String, List<FacetCount>> facets) {}
 
   void apply(List<Row> batch) {
     batch.forEach(this::apply);
@@ -65,6 +72,10 @@ final class Model {
     List<Row> matches = rows.values().stream().filter(row -> matches(row, request)).toList();
     Comparator<Row> order = (_, _) -> 0;
     for (Sort sort : request.sort()) {
+      if (sort.byScore()) {
+        order = order.thenComparingDouble(row -> -score(row, request));
+        continue;
+      }
       Comparator<Object> rising = Model::compare;
       Comparator<Object> values = sort.order() == Sort.Order.ASC ? rising : rising.reversed();
       order =
@@ -75,26 +86,72 @@ final class Model {
     if (request.sort().isEmpty()) {
       order = Comparator.comparingDouble(row -> -score(row, request));
     }
-    var facets = new HashMap<String, List<FacetCount>>();
-    for (String field : request.facets()) {
-      var counts = new TreeMap<Object, Long>(Model::compare);
-      matches.stream()
-          .flatMap(row -> valuesOf(row, field).stream().map(Model::inUtc).distinct())
-          .forEach(value -> counts.merge(value, 1L, Long::sum));
-      facets.put(
-          field,
-          counts.entrySet().stream()
-              .map(entry -> new FacetCount(shown(entry.getKey()), entry.getValue()))
-              .sorted(Comparator.comparingLong(count -> -count.count()))
-              .limit(request.facetSize())
-              .toList());
-    }
+    List<String> promoted = request.promote();
+    Comparator<Row> promotedFirst =
+        Comparator.comparing(row -> promoted.indexOf(row.id()), Integer::compareUnsigned);
+    var groups = new HashSet<Object>();
     return new Answer(
+        matches.size(),
         matches.stream()
-            .sorted(order.thenComparing(Row::id, Model::compare))
-            .map(row -> new Hit(row.id(), score(row, request), row.json()))
+            .sorted(promotedFirst.thenComparing(order).thenComparing(Row::id, Model::compare))
+            .filter(row -> request.groupBy() == null || groups.add(groupOf(row, request)))
+            .map(
+                row ->
+                    new Hit(
+                        row.id(),
+                        promoted.contains(row.id()) ? 0 : score(row, request),
+                        row.json()))
             .toList(),
-        facets);
+        facets(matches, request));
+  }
+
+  static Map<String, List<FacetCount>> facets(List<Row> matches, SearchRequest request) {
+    var facets = new HashMap<String, List<FacetCount>>();
+    for (Facet facet : request.facets()) {
+      Function<Row, Object> counted =
+          row -> facet.count() == Facet.Count.GROUPS ? groupOf(row, request) : row.id();
+      facets.put(
+          facet.name(),
+          facet.ranges() == null
+              ? byValue(facet, matches, counted).limit(request.facetSize()).toList()
+              : byRange(facet, matches, counted));
+    }
+    return facets;
+  }
+
+  private static Stream<FacetCount> byValue(
+      Facet facet, List<Row> matches, Function<Row, Object> counted) {
+    var having = new TreeMap<Object, Set<Object>>(Model::compare);
+    for (Row row : matches) {
+      for (Object value : valuesOf(row, facet.field())) {
+        if (facet.prefix() == null || ((String) value).startsWith(facet.prefix())) {
+          having.computeIfAbsent(inUtc(value), _ -> new HashSet<>()).add(counted.apply(row));
+        }
+      }
+    }
+    return having.entrySet().stream()
+        .map(entry -> new FacetCount(shown(entry.getKey()), entry.getValue().size()))
+        .sorted(Comparator.comparingLong(count -> -count.count()));
+  }
+
+  private static List<FacetCount> byRange(
+      Facet facet, List<Row> matches, Function<Row, Object> counted) {
+    var counts = new ArrayList<FacetCount>();
+    for (int range = 0; range <= facet.ranges().size(); range++) {
+      Object gte = range == 0 ? null : facet.ranges().get(range - 1);
+      Object lt = range == facet.ranges().size() ? null : facet.ranges().get(range);
+      var within = new Filter(facet.field(), null, null, null, gte, lt, null, null);
+      counts.add(
+          FacetCount.ofRange(
+              gte,
+              lt,
+              matches.stream().filter(row -> passes(row, within)).map(counted).distinct().count()));
+    }
+    return counts;
+  }
+
+  private static Object groupOf(Row row, SearchRequest request) {
+    return valuesOf(row, request.groupBy()).stream().min(Model::compare).orElse(List.of(row.id()));
   }
 
   /** Of a number. */
@@ -111,10 +168,30 @@ final class Model {
   }
 
   private static boolean matches(Row row, SearchRequest request) {
-    return (request.ids() == null || request.ids().contains(row.id()))
-        && (request.vector() == null || isNear(row, request))
-        && words(request.text()).stream().allMatch(word -> weight(row, word) > 0)
-        && request.filter().stream().allMatch(f -> passes(row, f));
+    boolean sought =
+        (request.vector() == null || isNear(row, request))
+            && words(request.text()).stream().allMatch(word -> weight(row, word) > 0);
+    return (sought || request.promote().contains(row.id()))
+        && (request.ids() == null || request.ids().contains(row.id()))
+        && passes(row, Filter.allOf(request.scope()))
+        && passesFilters(row, request);
+  }
+
+  /** With the phrases and the excluded words. */
+  static boolean passesFilters(Row row, SearchRequest request) {
+    return passes(row, Filter.allOf(request.filter()))
+        && request.phrases().stream().allMatch(it -> it.isEmpty() || has(row, it, request))
+        && request.without().stream().allMatch(it -> it.isEmpty() || !has(row, it, request));
+  }
+
+  static Set<String> searched(SearchRequest request) {
+    return request.weights().isEmpty() ? Set.of("title", "notes") : request.weights().keySet();
+  }
+
+  private static boolean has(Row row, String phrase, SearchRequest request) {
+    return searched(request).stream()
+        .flatMap(field -> valuesOf(row, field).stream())
+        .anyMatch(text -> (" " + text + " ").contains(" " + phrase + " "));
   }
 
   private static boolean isNear(Row row, SearchRequest request) {
@@ -179,18 +256,27 @@ final class Model {
       float[] b = unit((float[]) row.values().get(request.vector().field()));
       return (float) dot(a, b);
     }
-    if (request.boost() != null && words(request.text()).isEmpty()) {
-      double value =
-          valuesOf(row, request.boost().field()).stream()
-              .mapToDouble(each -> ((Number) each).doubleValue())
-              .max()
-              .orElse(0);
-      double lift =
-          request.boost().weight() / 4 * Math.signum(value) * StrictMath.log10(1 + Math.abs(value));
-      return (float) (lift >= 0 ? 1 + lift : 1 / (1 - lift));
+    double product = 1;
+    for (Boost boost : request.boost()) {
+      double lift = boost.weight() * share(row, boost);
+      product *= (float) (lift >= 0 ? 1 + lift : 1 / (1 - lift));
     }
     long sum = words(request.text()).stream().distinct().mapToLong(w -> weight(row, w)).sum();
-    return (float) (sum / 1000.0);
+    boolean byBoostAlone = !request.boost().isEmpty() && words(request.text()).isEmpty();
+    return (byBoostAlone ? 1 : (float) (sum / 1000.0)) * (float) product;
+  }
+
+  /** How much of a boost's weight a row gets. */
+  private static double share(Row row, Boost boost) {
+    if (boost.filter() != null) {
+      return passes(row, Filter.allOf(boost.filter())) ? 1 : 0;
+    }
+    double value =
+        valuesOf(row, boost.field()).stream()
+            .mapToDouble(each -> ((Number) each).doubleValue())
+            .max()
+            .orElse(0);
+    return Math.signum(value) * StrictMath.log10(1 + Math.abs(value)) / 4;
   }
 
   private static long weight(Row row, String word) {

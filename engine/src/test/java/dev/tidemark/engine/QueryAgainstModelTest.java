@@ -1,7 +1,5 @@
 package dev.tidemark.engine;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import dev.tidemark.api.Hit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.Sort;
 import dev.tidemark.api.Stats;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
@@ -24,7 +23,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,7 @@ class QueryAgainstModelTest {
     random = new SplittableRandom(seed);
     CollectionSpec spec = Samples.spec(List.of(2, 3, 8, 30).get(seed % 4));
     samples = new ShopSamples(random, spec);
+    var shopping = new ShopSamples(new SplittableRandom(~seed), spec);
     var rules = new BuildRules(spec, 0, 1 << 20, 120_000);
     try (var opened = new Shelf(Engine.configured(), rules, folder)) {
       shelf = opened;
@@ -68,18 +71,25 @@ class QueryAgainstModelTest {
         Slice near = shelf.slice(spec.allShards().minus(some), null);
         Slice far = shelf.slice(some, null);
         Slice fresh = shelf.sliceOfOnly(List.copyOf(rows.values()));
-        for (int i = 0; i < 25; i++) {
-          SearchRequest request = samples.search();
-          Query query = Query.compile(spec, request);
-          SearchResponse answer =
-              query.answer(
-                  1,
-                  1,
-                  round ->
-                      List.of(
-                          near.search(round, spec.allShards().minus(some), Shelf.noDeadline()),
-                          Partial.fromBytes(
-                              far.search(round, some, Shelf.noDeadline()).toBytes())));
+        Function<SearchRequest, SearchResponse> inParts =
+            request ->
+                Query.compile(spec, request)
+                    .answer(
+                        1,
+                        1,
+                        round ->
+                            List.of(
+                                near.search(
+                                    round, spec.allShards().minus(some), Shelf.noDeadline()),
+                                Partial.fromBytes(
+                                    far.search(round, some, Shelf.noDeadline()).toBytes())));
+        for (int i = 0; i < 4; i++) {
+          checkPromoting(shopping.shopPage(), shopping.promoted(), inParts);
+          checkScoreInSort(shopping.shopPage(), inParts);
+        }
+        for (int i = 0; i < 35; i++) {
+          SearchRequest request = i < 25 ? samples.search() : shopping.shopPage();
+          SearchResponse answer = inParts.apply(request);
           assertThat(answer).as("%s", request).isEqualTo(shelf.search(fresh, request));
           checkFacetsHold(request, answer, fresh);
           if (step < 12) {
@@ -112,12 +122,76 @@ class QueryAgainstModelTest {
         .reduce(ShardSet.EMPTY, ShardSet::union);
   }
 
+  /** The promoted rows that pass come first, and all others stay as they were. */
+  private void checkPromoting(
+      SearchRequest plain, List<String> promoted, Function<SearchRequest, SearchResponse> search) {
+    Map<String, Row> scoped = inScope(plain);
+    List<String> first =
+        promoted.stream()
+            .filter(id -> scoped.containsKey(id) && Model.passesFilters(scoped.get(id), plain))
+            .filter(id -> plain.ids() == null || plain.ids().contains(id))
+            .toList();
+    Function<SearchRequest.Builder, Stream<String>> expected =
+        request ->
+            Stream.concat(
+                    first.stream(),
+                    search.apply(request.offset(0).limit(1000).build()).hits().stream()
+                        .map(Hit::id))
+                .distinct();
+    SearchRequest request = plain.toBuilder().promote(promoted).build();
+    SearchResponse answer = search.apply(request);
+    assertThat(answer.hits().stream().map(Hit::id).toList())
+        .as("%s", request)
+        .isEqualTo(pageOf(leaders(request, expected.apply(plain.toBuilder())), request));
+    checkCounts(
+        request,
+        answer,
+        expected.apply(plain.toBuilder().groupBy(null).facets(null)).map(rows::get).toList());
+    assertThat(answer.matched()).isEqualTo(search.apply(plain).matched());
+  }
+
+  /** Pages are cut from one order, and but for a hybrid search the scores are the usual ones. */
+  private void checkScoreInSort(
+      SearchRequest drawn, Function<SearchRequest, SearchResponse> search) {
+    SearchRequest request =
+        drawn.toBuilder().sort(List.of(Sort.asc("brand"), Sort.desc(Sort.SCORE))).build();
+    SearchRequest.Builder unpaged = request.toBuilder().offset(0).limit(1000);
+    List<Hit> all = search.apply(unpaged.build()).hits();
+    assertThat(search.apply(request).hits()).as("%s", request).isEqualTo(pageOf(all, request));
+    Comparator<Hit> byBrand = Comparator.comparing(hit -> lowestBrand(hit.id()).orElse("~"));
+    assertThat(all)
+        .isSortedAccordingTo(
+            byBrand.thenComparingDouble(hit -> -hit.score()).thenComparing(Hit::id));
+    if (request.vector() == null) {
+      assertThat(Set.copyOf(all))
+          .isEqualTo(Set.copyOf(search.apply(unpaged.sort(null).build()).hits()));
+    }
+  }
+
+  private static <T> List<T> pageOf(List<T> all, SearchRequest request) {
+    return all.stream().skip(request.offset()).limit(request.limit()).toList();
+  }
+
+  private Optional<String> lowestBrand(String id) {
+    return QueryModel.valuesOf(rows.get(id), "brand").stream()
+        .map(String.class::cast)
+        .min(Comparator.naturalOrder());
+  }
+
+  private Map<String, Row> inScope(SearchRequest request) {
+    var scoped = new HashMap<>(rows);
+    scoped.values().removeIf(row -> !Model.passes(row, Filter.allOf(request.scope())));
+    return scoped;
+  }
+
   private void checkAgainstModel(SearchRequest request, SearchResponse answer, Slice fresh) {
-    HybridModel hybrid = request.vector() == null ? null : new HybridModel(request, rows);
+    Map<String, Row> scoped = inScope(request);
+    HybridModel hybrid = request.vector() == null ? null : new HybridModel(request, scoped);
     List<String> near = hybrid == null ? List.of() : hybrid.near();
-    QueryModel model = QueryModel.of(request, rows.values(), !near.isEmpty());
+    QueryModel model = QueryModel.of(request, scoped.values(), !near.isEmpty());
     Map<String, Integer> ranks = model.ranks();
-    SearchRequest.Builder unpaged = request.toBuilder().offset(0).limit(1000).groupBy(null);
+    SearchRequest.Builder unpaged =
+        request.toBuilder().offset(0).limit(1000).groupBy(null).facets(null);
     // Near rows keep a query from loosening, as it would if it were asked without its vector.
     List<Hit> byWords =
         ranks.isEmpty() && !near.isEmpty()
@@ -144,7 +218,7 @@ class QueryAgainstModelTest {
     }
     assertThat(answer.hits().stream().map(Hit::id).toList())
         .as("%s", request)
-        .isEqualTo(order.stream().skip(request.offset()).limit(request.limit()).toList());
+        .isEqualTo(pageOf(order, request));
     assertThat(answer.groups())
         .isEqualTo(
             request.groupBy() == null ? null : (long) leaders(request, counted.stream()).size());
@@ -165,27 +239,13 @@ class QueryAgainstModelTest {
   private List<String> leaders(SearchRequest request, Stream<String> ids) {
     var seen = new HashSet<String>();
     return ids.filter(
-            id ->
-                request.groupBy() == null
-                    || QueryModel.valuesOf(rows.get(id), "brand").stream()
-                        .map(String.class::cast)
-                        .min(Comparator.naturalOrder())
-                        .map(seen::add)
-                        .orElse(true))
+            id -> request.groupBy() == null || lowestBrand(id).map(seen::add).orElse(true))
         .toList();
   }
 
   private static void checkCounts(SearchRequest request, SearchResponse answer, List<Row> matches) {
     assertThat(answer.total()).as("%s", request).isEqualTo(matches.size());
-    for (String field : request.facets()) {
-      assertThat(
-              answer.facets().get(field).stream()
-                  .collect(toMap(FacetCount::value, FacetCount::count)))
-          .isEqualTo(
-              matches.stream()
-                  .flatMap(row -> QueryModel.valuesOf(row, field).stream().distinct())
-                  .collect(groupingBy(value -> value, counting())));
-    }
+    assertThat(answer.facets()).as("%s", request).isEqualTo(Model.facets(matches, request));
     for (String field : request.stats()) {
       List<?> values =
           matches.stream()

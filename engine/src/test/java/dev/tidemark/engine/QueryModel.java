@@ -1,6 +1,5 @@
 package dev.tidemark.engine;
 
-import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.analysis.Analysis;
@@ -12,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,7 +36,11 @@ final class QueryModel {
   /** {@code nearRowPasses} if a hybrid search has a match without its words. */
   static QueryModel of(SearchRequest request, Collection<Row> rows, boolean nearRowPasses) {
     var usual = new QueryModel(request, rows, false);
-    return request.filter().isEmpty() || nearRowPasses || !usual.passing().isEmpty()
+    return (request.filter().isEmpty()
+                && request.phrases().isEmpty()
+                && request.without().isEmpty())
+            || nearRowPasses
+            || !usual.passing().isEmpty()
         ? usual
         : new QueryModel(request, rows, true);
   }
@@ -92,7 +94,7 @@ final class QueryModel {
       if ((further ? !settled.isEmpty() : i >= enough) && each.level > before) {
         break;
       }
-      if (request.filter().stream().allMatch(filter -> passes(each.row, filter))) {
+      if (Model.passesFilters(each.row, request)) {
         settled.put(each.row.id(), each.rank);
       }
     }
@@ -144,7 +146,7 @@ final class QueryModel {
   }
 
   private int closest(Row row, int word) {
-    return searched().stream()
+    return Model.searched(request).stream()
         .flatMap(field -> valuesOf(row, field).stream())
         .flatMap(text -> Stream.of(((String) text).split(" ")))
         .mapToInt(term -> closeness(word, term))
@@ -169,23 +171,9 @@ final class QueryModel {
     return IntStream.of(closest).sum() == 0 ? null : new Graded(row, level, rank);
   }
 
-  private Set<String> searched() {
-    return request.weights().isEmpty() ? Set.of("title", "notes") : request.weights().keySet();
-  }
-
   static List<?> valuesOf(Row row, String field) {
     Object value = row.values().get(field);
     return value == null ? List.of() : value instanceof List<?> items ? items : List.of(value);
-  }
-
-  static boolean passes(Row row, Filter filter) {
-    if (filter.any() != null) {
-      return filter.any().stream().anyMatch(part -> passes(row, part));
-    }
-    if (filter.all() != null) {
-      return filter.all().stream().allMatch(part -> passes(row, part));
-    }
-    return filter.not() != null ? !passes(row, filter.not()) : Model.passes(row, filter);
   }
 
   private static int edits(String a, String b) {

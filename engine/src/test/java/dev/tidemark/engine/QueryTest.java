@@ -3,6 +3,7 @@ package dev.tidemark.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
@@ -98,6 +99,20 @@ class QueryTest extends ShelfTest {
             .sort(Collections.nCopies(Limits.MAX_SORTS, Sort.desc("brand")));
     search.cursor(shelf.search(shelf.slice(), search.build()).cursor());
     assertThat(shelf.search(shelf.slice(), search.build()).hits().getFirst().id()).isEqualTo("b");
+  }
+
+  @Test
+  void aPairThatTwoPartsHaveCountsOnceTowardsTheLimit() {
+    FacetCounts part = FacetCounts.forSearch(1).getFirst();
+    int entry = part.add(new byte[] {'a'}, 0);
+    IntStream.range(0, FacetCounts.MAX_PAIRS).forEach(group -> part.addPair(entry, group));
+    FacetCounts sum = FacetCounts.forSearch(1).getFirst();
+    sum.addAll(part);
+    sum.addAll(part);
+    assertThat(sum.top(FieldType.KEYWORD, 1))
+        .containsExactly(new FacetCount("a", FacetCounts.MAX_PAIRS));
+    sum.addPair(entry, -1);
+    assertThatThrownBy(() -> sum.top(FieldType.KEYWORD, 1)).hasMessageContaining("1000000 pairs");
   }
 
   @Test

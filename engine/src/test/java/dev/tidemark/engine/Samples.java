@@ -3,6 +3,7 @@ package dev.tidemark.engine;
 import dev.tidemark.api.Boost;
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.Edit;
+import dev.tidemark.api.Facet;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
@@ -228,6 +229,64 @@ final class Samples {
         .sort(some(2, () -> new Sort(pick(COLUMNS), pick(List.of(Sort.Order.values())))))
         .boost(random.nextInt(3) == 0 ? boost : null)
         .build();
+  }
+
+  /** A search or a browse with the keys of a shop's page, in any combination. */
+  SearchRequest shopPage() {
+    SearchRequest plain = random.nextBoolean() ? search() : browse();
+    boolean grouped = random.nextInt(4) == 0;
+    var facets = new ArrayList<Facet>();
+    some(3, this::facet)
+        .forEach(
+            it ->
+                facets.add(
+                    (grouped && random.nextBoolean() ? it.countingGroups() : it)
+                        .named("f" + facets.size())));
+    SearchRequest.Builder page =
+        plain.toBuilder()
+            .scope(some(1, () -> joined(1)))
+            .phrases(some(1, () -> words(3)))
+            .without(some(2, () -> words(2)))
+            .promote(some(12, this::id))
+            .groupBy(grouped ? "brand" : null)
+            .facetsBy(facets);
+    if (plain.vector() == null) {
+      page.boosts(some(3, this::boost));
+    }
+    var sort = new ArrayList<>(plain.sort());
+    if (plain.vector() != null && plain.vector().minSimilarity() != null) {
+      sort.add(Sort.desc("in_stock"));
+    }
+    if (plain.vector() != null || random.nextBoolean()) {
+      sort.add(random.nextInt(sort.size() + 1), Sort.desc(Sort.SCORE));
+    }
+    return page.sort(sort).build();
+  }
+
+  private Facet facet() {
+    return switch (random.nextInt(5)) {
+      case 0 ->
+          Facet.of("brand").withPrefix(pick(List.of("", "a", "a\0", "longer than ", "oak", "😀")));
+      case 1 -> Facet.of("price").withRanges(List.of(-1.5, 0.0, 0.1, 1.0, 1e7));
+      case 2 ->
+          Facet.of("rev")
+              .withRanges(
+                  random
+                      .longs(random.nextInt(1, 30), -600, 600)
+                      .sorted()
+                      .distinct()
+                      .boxed()
+                      .toList());
+      case 3 -> Facet.of("added").withRanges(List.of(value("added")));
+      default -> Facet.of(pick(COLUMNS));
+    };
+  }
+
+  private Boost boost() {
+    double weight = pick(List.of(1.0, 3.0, -1.0, -1000.0, 0.0));
+    return random.nextBoolean()
+        ? new Boost(pick(List.of("price", "rev")), weight)
+        : Boost.where(some(2, () -> joined(1)), weight);
   }
 
   private Filter joined(int depth) {

@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Boost;
+import dev.tidemark.api.Facet;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
@@ -75,6 +76,27 @@ final class ShopSamples {
       search.vector(new VectorQuery("look", vector(), 0, least, pick(List.of(0, 1, 5))));
     }
     return search.sort(sometimes(List.of(Sort.desc("rev")))).build();
+  }
+
+  /** The same with a scope, phrases, excluded words, more boosts and other facets. */
+  SearchRequest shopPage() {
+    SearchRequest plain = search();
+    Facet ranges = Facet.of("rev").withRanges(List.of(0L, 50L, 190L));
+    return plain.toBuilder()
+        .scope(sometimes(List.of(filter(2))))
+        .phrases(sometimes(List.of(words(2, 100))))
+        .without(sometimes(List.of(words(1, 100), words(2, 100))))
+        .boosts(
+            sometimes(
+                List.of(
+                    Boost.of("rev"), Boost.where(List.of(filter(1)), pick(List.of(1000.0, -2.0))))))
+        .facetsBy(
+            List.of(Facet.of("brand"), plain.groupBy() == null ? ranges : ranges.countingGroups()))
+        .build();
+  }
+
+  List<String> promoted() {
+    return Stream.generate(this::id).limit(random.nextInt(1, 40)).toList();
   }
 
   /** One in four is so narrow that it seldom leaves a match. */

@@ -40,7 +40,7 @@ final class FilterText {
   }
 
   /** What does not suit its field is sent as text, for the cluster to refuse in its own words. */
-  private static Object value(String name, String text, List<Field> fields) {
+  static Object value(String name, String text, List<Field> fields) {
     FieldType type =
         fields.stream()
             .filter(field -> field.name().equals(name))

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Boost;
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Facet;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.Json;
@@ -17,11 +18,14 @@ import dev.tidemark.client.Admin;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.Field;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,6 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(name = "search", description = "Search a collection.")
 final class SearchCommand extends ClientCommand {
   private static final int FACET_VALUES_SHOWN = 20;
+  private static final Pattern WEIGHTED = Pattern.compile("(.*)\\^([-+]?[0-9]*\\.?[0-9]+)");
 
   @Parameters(index = "0", paramLabel = "COLLECTION")
   String collection;
@@ -53,8 +58,30 @@ final class SearchCommand extends ClientCommand {
       description = "Search these fields, keywords too, each counting for N.")
   @Nullable Map<String, Double> weights;
 
-  @Option(names = "--boost", paramLabel = "FIELD", description = "Blend this number into the rank.")
-  @Nullable String boost;
+  @Option(
+      names = "--boost",
+      paramLabel = "FIELD|FILTER[^N]",
+      description =
+          "Blend a number or a filter into the rank, such as sales or 'in_stock=false^-3'.")
+  List<String> boosts = new ArrayList<>();
+
+  @Option(
+      names = "--phrase",
+      paramLabel = "WORDS",
+      description = "They must occur together, in order.")
+  List<String> phrases = new ArrayList<>();
+
+  @Option(names = "--without", paramLabel = "WORDS", description = "A word or phrase to exclude.")
+  List<String> without = new ArrayList<>();
+
+  @Option(names = "--promote", paramLabel = "ID", description = "Put these rows first, in order.")
+  List<String> promote = new ArrayList<>();
+
+  @Option(
+      names = "--scope",
+      paramLabel = "FILTER",
+      description = "As --filter, but before a query loosens.")
+  List<String> scope = new ArrayList<>();
 
   @Option(
       names = "--min-similarity",
@@ -78,11 +105,26 @@ final class SearchCommand extends ClientCommand {
       names = "--sort",
       split = ",",
       paramLabel = "FIELD[:desc]",
-      description = "Default: by score.")
+      description = "A field may be _score, which is the default.")
   List<String> sorts = new ArrayList<>();
 
   @Option(names = "--facet", split = ",", paramLabel = "FIELD", description = "Count its values.")
   List<String> facets = new ArrayList<>();
+
+  @Option(
+      names = "--facet-ranges",
+      paramLabel = "FIELD=BOUNDS",
+      description = "Count by range, such as price=10,50.")
+  Map<String, String> facetRanges = new LinkedHashMap<>();
+
+  @Option(
+      names = "--facet-prefix",
+      paramLabel = "FIELD=START",
+      description = "Count the values that start so, such as path=Home/.")
+  Map<String, String> facetPrefixes = new LinkedHashMap<>();
+
+  @Option(names = "--count-groups", description = "Facets count the groups of --group-by.")
+  boolean countGroups;
 
   @Option(names = "--stats", split = ",", paramLabel = "FIELD", description = "Give its range.")
   List<String> stats = new ArrayList<>();
@@ -127,15 +169,21 @@ final class SearchCommand extends ClientCommand {
 
   private SearchRequest search(Admin admin) {
     SearchRequest base = Json.read(request.getBytes(UTF_8), SearchRequest.class);
-    List<Field> fields = filters.isEmpty() ? List.of() : admin.status(collection).fields();
+    boolean typed =
+        !facetRanges.isEmpty() || !Stream.of(filters, scope, boosts).allMatch(List::isEmpty);
+    List<Field> fields = typed ? admin.status(collection).fields() : List.of();
     return base.toBuilder()
         .text(words.isEmpty() ? base.text() : String.join(" ", words))
         .filter(concat(base.filter(), filters.stream().map(f -> FilterText.parse(f, fields))))
         .sort(concat(base.sort(), sorts.stream().map(SearchCommand::sort)))
-        .facets(concat(base.facets(), facets.stream()))
+        .facetsBy(facets(base.facets(), fields))
+        .scope(concat(base.scope(), scope.stream().map(f -> FilterText.parse(f, fields))))
+        .phrases(concat(base.phrases(), phrases.stream()))
+        .without(concat(base.without(), without.stream()))
+        .promote(concat(base.promote(), promote.stream()))
         .query(query == null ? base.query() : query)
         .weights(weights == null ? base.weights() : weights)
-        .boost(boost == null ? base.boost() : Boost.of(boost))
+        .boosts(concat(base.boost(), boosts.stream().map(each -> boost(each, fields))))
         .vector(vector(base.vector()))
         .stats(concat(base.stats(), stats.stream()))
         .groupBy(groupBy == null ? base.groupBy() : groupBy)
@@ -147,6 +195,36 @@ final class SearchCommand extends ClientCommand {
         .minChange(Objects.requireNonNullElse(minChange, base.minChange()))
         .pin(all || base.pin())
         .build();
+  }
+
+  private List<Facet> facets(List<Facet> given, List<Field> fields) {
+    var all = new ArrayList<>(concat(given, facets.stream().map(Facet::of)));
+    facetRanges.forEach(
+        (field, bounds) -> {
+          List<Object> typed =
+              Stream.of(bounds.split(",", -1))
+                  .map(each -> FilterText.value(field, each.strip(), fields))
+                  .toList();
+          all.add(apartFrom(all, Facet.of(field).withRanges(typed), "ranges"));
+        });
+    facetPrefixes.forEach(
+        (field, start) -> all.add(apartFrom(all, Facet.of(field).withPrefix(start), "prefix")));
+    all.replaceAll(each -> countGroups ? each.countingGroups() : each);
+    return all;
+  }
+
+  private static Facet apartFrom(List<Facet> others, Facet facet, String kind) {
+    boolean taken = others.stream().anyMatch(other -> other.name().equals(facet.name()));
+    return taken ? facet.named(facet.name() + " by " + kind) : facet;
+  }
+
+  private static Boost boost(String text, List<Field> fields) {
+    Matcher weighted = WEIGHTED.matcher(text);
+    String what = weighted.matches() ? weighted.group(1) : text;
+    double weight = weighted.hasMatch() ? Double.parseDouble(weighted.group(2)) : 1;
+    return what.matches("[^<>=]*")
+        ? new Boost(what, weight)
+        : Boost.where(List.of(FilterText.parse(what, fields)), weight);
   }
 
   private @Nullable VectorQuery vector(@Nullable VectorQuery given) {
@@ -166,7 +244,7 @@ final class SearchCommand extends ClientCommand {
   }
 
   private static Sort sort(String key) {
-    return key.endsWith(":desc")
+    return key.endsWith(":desc") || key.equals(Sort.SCORE)
         ? Sort.desc(key.replaceFirst(":desc$", ""))
         : Sort.asc(key.replaceFirst(":asc$", ""));
   }

@@ -96,11 +96,15 @@ public record Filter(
   }
 
   public static void checkSize(List<Filter> filters) {
+    checkSize("filter", filters);
+  }
+
+  static void checkSize(String key, List<Filter> filters) {
     int count = count(filters, 0);
     if (count > Limits.MAX_FILTERS) {
       throw Checks.bad(
-          "filter holds %d filters in all, and the limit is %d"
-              .formatted(count, Limits.MAX_FILTERS));
+          "%s holds %d filters in all, and the limit is %d"
+              .formatted(key, count, Limits.MAX_FILTERS));
     }
   }
 

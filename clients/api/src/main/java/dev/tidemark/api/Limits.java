@@ -52,11 +52,18 @@ public final class Limits {
   public static final int MAX_SYNONYM_GROUP = 32;
   public static final int MAX_SYNONYMS_CHARS = CollectionSpec.MAX_SYNONYMS_CHARS;
 
+  /** The entries of a search's {@code phrases}, or of its {@code without}. */
+  public static final int MAX_PHRASES = 256;
+
+  /** All of those entries together. */
+  public static final int MAX_PHRASES_CHARS = 4_096;
+
+  public static final int MAX_BOOSTS = 32;
   public static final int MAX_WEIGHT = 1_000;
   public static final int MAX_OFFSET = 10_000;
   public static final int MAX_SEARCHES = 16;
 
-  /** All of a search's filters, nested ones too. */
+  /** Those of a search's filter, of its scope or of all its boosts, nested ones too. */
   public static final int MAX_FILTERS = 64;
 
   /** How many of any, all and not may stand one inside the other. */
@@ -66,6 +73,7 @@ public final class Limits {
   public static final int MAX_IDS = 1_000;
   public static final int MAX_SORTS = 4;
   public static final int MAX_FACETS = 16;
+  public static final int MAX_FACET_BOUNDS = 1_000;
   public static final int MAX_FACET_SIZE = 10_000;
   public static final int MAX_CANDIDATES = 10_000;
   public static final int MAX_CURSOR_CHARS = 32 << 10;

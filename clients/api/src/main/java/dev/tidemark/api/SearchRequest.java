@@ -1,14 +1,16 @@
 package dev.tidemark.api;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import dev.tidemark.model.CollectionSpec;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonPOJOBuilder;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * A search. Hits come in the order of {@code sort}, or else by falling score, and then by id.
@@ -25,6 +27,10 @@ import tools.jackson.databind.annotation.JsonPOJOBuilder;
  * @param ids if given, only these rows can match
  * @param cursor from the previous page of the same search
  * @param pin whether every page is to be read at the first page's version
+ * @param scope filters that apply before a query loosens, as if there were no other rows
+ * @param phrases each has words that must occur together and in order
+ * @param without words, or phrases, that must not occur
+ * @param promote ids that come first, in this order, if they pass the scope and filters
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonDeserialize(builder = SearchRequest.Builder.class)
@@ -32,10 +38,14 @@ public record SearchRequest(
     @Nullable String text,
     @Nullable String query,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Double> weights,
-    @Nullable Boost boost,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonFormat(with = JsonFormat.Feature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED)
+        List<Boost> boost,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Filter> filter,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Sort> sort,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> facets,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSerialize(contentConverter = Facet.ShortForm.class)
+        List<Facet> facets,
     int facetSize,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> stats,
     @Nullable String groupBy,
@@ -50,7 +60,11 @@ public record SearchRequest(
     int timeoutMs,
     @Nullable String cursor,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pin,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean explain)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean explain,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Filter> scope,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> phrases,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> without,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> promote)
     implements SearchCall {
 
   public static final int DEFAULT_LIMIT = 10;
@@ -63,6 +77,13 @@ public record SearchRequest(
     weights = SearchChecks.checkWeights(weights);
     filter = Checks.list("filter", filter, Limits.MAX_FILTERS);
     Filter.checkSize(filter);
+    scope = Checks.list("scope", scope, Limits.MAX_FILTERS);
+    Filter.checkSize("scope", scope);
+    boost = SearchChecks.checkBoosts(boost);
+    phrases = SearchChecks.checkPhrases("phrases", phrases);
+    without = SearchChecks.checkPhrases("without", without);
+    promote = Checks.list("promote", promote, Limits.MAX_IDS);
+    promote.forEach(id -> Checks.id("an id in promote", id));
     stats = Checks.list("stats", stats, Limits.MAX_FACETS);
     select = select == null ? null : Checks.list("select", select, Limits.MAX_FIELDS + 1);
     highlight = highlight == null ? null : Checks.list("highlight", highlight, Limits.MAX_FIELDS);
@@ -82,7 +103,10 @@ public record SearchRequest(
     if (vector != null && (cursor != null || pin)) {
       throw Checks.bad("vector is paged with offset, and cannot go with cursor or pin");
     }
-    if (vector != null && !sort.isEmpty() && query == null && vector.minSimilarity() == null) {
+    if (vector != null
+        && query == null
+        && vector.minSimilarity() == null
+        && !sort.stream().allMatch(Sort::byScore)) {
       throw Checks.bad("vector cannot go with sort, unless query or min_similarity picks the rows");
     }
     if (offset != 0 && cursor != null) {
@@ -91,7 +115,7 @@ public record SearchRequest(
     if (text != null && query != null) {
       throw Checks.bad("text and query cannot go together");
     }
-    if (vector != null && boost != null && query == null) {
+    if (vector != null && !boost.isEmpty() && query == null) {
       throw Checks.bad("boost goes with vector only in a search that has a query too");
     }
     if (groupBy != null && (cursor != null || pin)) {
@@ -123,7 +147,11 @@ public record SearchRequest(
         .text(text)
         .query(query)
         .weights(weights)
-        .boost(boost)
+        .boosts(boost)
+        .scope(scope)
+        .phrases(phrases)
+        .without(without)
+        .promote(promote)
         .stats(stats)
         .groupBy(groupBy)
         .offset(offset)
@@ -131,7 +159,7 @@ public record SearchRequest(
         .highlight(highlight)
         .filter(filter)
         .sort(sort)
-        .facets(facets)
+        .facetsBy(facets)
         .facetSize(facetSize)
         .limit(limit)
         .ids(ids)
@@ -151,12 +179,16 @@ public record SearchRequest(
    */
   public SearchRequest check(CollectionSpec spec) {
     SearchChecks.checkFields(this, spec);
-    if (filter.isEmpty()) {
+    if (filter.isEmpty() && scope.isEmpty() && boost.isEmpty()) {
       return this;
     }
-    var typed = new Filter[filter.size()];
-    Arrays.setAll(typed, at -> filter.get(at).check(spec));
-    return toBuilder().filter(List.of(typed)).build();
+    var boosts = new ArrayList<Boost>();
+    boost.forEach(each -> boosts.add(each.check(spec)));
+    return toBuilder()
+        .filter(SearchChecks.typed(filter, spec))
+        .scope(SearchChecks.typed("scope", scope, spec))
+        .boosts(boosts)
+        .build();
   }
 
   /** Builds a search. Each call replaces what was set for that key, and null means the default. */
@@ -165,7 +197,11 @@ public record SearchRequest(
     private @Nullable String text;
     private @Nullable String query;
     private Map<String, Double> weights = Map.of();
-    private @Nullable Boost boost;
+    private List<Boost> boost = List.of();
+    private List<Filter> scope = List.of();
+    private List<String> phrases = List.of();
+    private List<String> without = List.of();
+    private List<String> promote = List.of();
     private List<String> stats = List.of();
     private @Nullable String groupBy;
     private int offset;
@@ -173,7 +209,7 @@ public record SearchRequest(
     private @Nullable List<String> highlight;
     private List<Filter> filter = List.of();
     private List<Sort> sort = List.of();
-    private List<String> facets = List.of();
+    private List<Facet> facets = List.of();
     private int facetSize = DEFAULT_FACET_SIZE;
     private @Nullable Integer limit;
     private @Nullable List<String> ids;
@@ -203,7 +239,34 @@ public record SearchRequest(
     }
 
     public Builder boost(@Nullable Boost value) {
-      boost = value;
+      return boosts(value == null ? null : List.of(value));
+    }
+
+    /** Their factors multiply. */
+    @JsonSetter("boost")
+    @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+    public Builder boosts(@Nullable List<Boost> all) {
+      boost = all == null ? List.of() : all;
+      return this;
+    }
+
+    public Builder scope(@Nullable List<Filter> value) {
+      scope = value == null ? List.of() : value;
+      return this;
+    }
+
+    public Builder phrases(@Nullable List<String> value) {
+      phrases = value == null ? List.of() : value;
+      return this;
+    }
+
+    public Builder without(@Nullable List<String> value) {
+      without = value == null ? List.of() : value;
+      return this;
+    }
+
+    public Builder promote(@Nullable List<String> value) {
+      promote = value == null ? List.of() : value;
       return this;
     }
 
@@ -255,7 +318,13 @@ public record SearchRequest(
     }
 
     public Builder facets(@Nullable List<String> fields) {
-      facets = fields == null ? List.of() : fields;
+      return facetsBy(fields == null ? null : fields.stream().map(Facet::of).toList());
+    }
+
+    /** As {@link #facets}, for those with ranges, a prefix or counts of groups. */
+    @JsonSetter("facets")
+    public Builder facetsBy(@Nullable List<Facet> all) {
+      facets = all == null ? List.of() : all;
       return this;
     }
 
@@ -334,7 +403,11 @@ public record SearchRequest(
           timeoutMs,
           cursor,
           pin,
-          explain);
+          explain,
+          scope,
+          phrases,
+          without,
+          promote);
     }
   }
 }

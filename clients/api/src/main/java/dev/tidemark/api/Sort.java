@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One key of the order of hits. Missing values come last either way, and ties break by id. */
 public record Sort(String field, Order order) {
+  /** In place of a field: the hit's score. No field's name starts like this. */
+  public static final String SCORE = "_score";
+
   public enum Order {
     @JsonProperty("asc")
     ASC,
@@ -14,7 +17,11 @@ public record Sort(String field, Order order) {
 
   public Sort(String field, @Nullable Order order) {
     this.field = Checks.required("field", field);
-    this.order = order == null ? Order.ASC : order;
+    this.order = order != null ? order : field.equals(SCORE) ? Order.DESC : Order.ASC;
+  }
+
+  public boolean byScore() {
+    return field.equals(SCORE);
   }
 
   /** Whether this key is the id, which is unique, so that later keys make no difference. */

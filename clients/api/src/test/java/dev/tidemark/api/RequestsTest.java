@@ -63,6 +63,19 @@ class RequestsTest {
     assertThat(search(json)).isEqualTo(SearchRequest.builder().limit(10).build());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'boost':{'field':'rev','weight':1.0}",
+        "'boost':[{'field':'rev','weight':1.0},{'weight':-2.0,'filter':[{'field':'rev','gt':1}]}]",
+        "'facets':['brand',{'field':'price','ranges':[10,50.5],'count':'rows','name':'bands'}]",
+        "'scope':[{'field':'brand','eq':'Elm'}],'phrases':['a b'],'without':['c'],'promote':['d']"
+      })
+  void aShopsKeysAreWrittenAsTheyWereRead(String keys) {
+    String json = keys.replace('\'', '"');
+    assertThat(Json.MAPPER.writeValueAsString(search("{" + json + "}"))).contains(json);
+  }
+
   @Test
   void aLongTimeoutIsCutRatherThanRefused() {
     assertThat(search("{\"timeout_ms\": 600000}").timeoutMs()).isEqualTo(Limits.MAX_TIMEOUT_MS);
@@ -90,6 +103,19 @@ class RequestsTest {
       {"facets":[null]}                            | facets cannot hold null
       {"facets":["title"]}                         | facets: field "title" is not a keyword
       {"sort":[{"field":"price","order":"up"}]}    | sort[0].order: expected one of "asc", "desc"
+      {"sort":[{"field":"_score","order":"asc"}]}  | _score can only be sorted in descending order
+      {"facets":[5]}                               | facets[0]: expected
+      {"facets":[{"field":"rev","prefix":"1"}]}    | is not a keyword, as prefix needs
+      {"facets":[{"field":"brand","ranges":["m"]}]}| is not a number or date, as ranges needs
+      {"facets":[{"field":"rev","ranges":[]}]}     | facets[0]: ranges must hold at least one bound
+      {"facets":[{"field":"rev","count":"groups"}]}| counting groups needs group_by
+      {"facets":["rev",{"field":"rev","ranges":[1]}]} | so give one a name
+      {"boost":{"weight":2}}                       | either field or filter is required
+      {"boost":[null]}                             | boost cannot hold null
+      {"boost":[{"filter":[{"field":"x","eq":1}]}]}| the collection has no field "x"
+      {"scope":[{"field":"price"}]}                | scope: filter: field "price" needs one of eq
+      {"promote":[""]}                             | an id in promote
+      {"without":"oak"}                            | without: expected an array
       {"sort":[{"field":"size"}]}                  | sort: the collection has no field "size"
       {"filter":[{"gte":1}]}                       | filter[0]: field is required
       {"filter":[{"field":"price"}]}               | needs one of eq

@@ -75,6 +75,11 @@ public interface Analysis {
 
   void split(String text, Sink sink);
 
+  /** The same, but that it drops no word. */
+  default Analysis withStopWords() {
+    return this;
+  }
+
   /** The term that all forms of a word share. A row is indexed under it too. */
   default String stem(String term) {
     return term;

@@ -2,6 +2,7 @@ package dev.tidemark.engine.analysis;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 
@@ -12,6 +13,8 @@ import org.apache.lucene.analysis.standard.StandardAnalyzer;
  */
 final class EnglishStems implements Analysis {
   private static final Analysis STEMMED = new LuceneAnalysis(new EnglishAnalyzer());
+  private static final Analysis ALL_STEMMED =
+      new LuceneAnalysis(new EnglishAnalyzer(CharArraySet.EMPTY_SET));
   private static final Analysis PLAIN = new LuceneAnalysis(new StandardAnalyzer());
 
   /** Fewer letters are the start of their stem, whatever follows. */
@@ -32,6 +35,11 @@ final class EnglishStems implements Analysis {
   @Override
   public void split(String text, Sink sink) {
     STEMMED.split(text, sink);
+  }
+
+  @Override
+  public Analysis withStopWords() {
+    return ALL_STEMMED;
   }
 
   @Override

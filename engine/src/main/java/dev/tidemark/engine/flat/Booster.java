@@ -2,67 +2,101 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.Boost;
 import dev.tidemark.engine.Query;
-import dev.tidemark.engine.SortableBytes;
-import dev.tidemark.model.FieldType;
+import dev.tidemark.model.CollectionSpec;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What a search's {@code boost} multiplies each row's relevance by. */
+/** What a search's boosts together multiply each row's relevance by. */
 final class Booster {
-  private static final double PER_TENFOLD = 0.25;
+  /** Keeps a product of many boosts, and its inverse, well within a float. */
+  private static final double MOST = 1e30;
 
-  /** The factors of this many ordinals are remembered, as a logarithm costs more than a match. */
-  private static final int SLOTS = 1 << 10;
+  /** One boost. Its factors are over 0. */
+  sealed interface Factor permits FieldBoost, FilterBoost {
+    void enter(OpenSegment segment);
 
-  private final int place;
-  private final FieldType type;
-  private final double weight;
-  private final int[] ordinals = new int[SLOTS];
-  private final float[] factors = new float[SLOTS];
-  private @Nullable ColumnReader column;
+    float of(int row);
 
-  private Booster(Query query, Boost boost) {
-    place = RowsObject.placeOf(query.spec(), boost.field());
-    type = query.spec().fields().get(place).type();
-    weight = boost.weight();
+    /** No row of the present segment has a higher factor. */
+    float most();
+  }
+
+  private final Factor[] factors;
+
+  /** The place of the first boost by a number, or -1. */
+  private final int lead;
+
+  private Booster(List<Boost> boosts, CollectionSpec spec) {
+    factors = new Factor[boosts.size()];
+    int first = -1;
+    for (int at = factors.length - 1; at >= 0; at--) {
+      Boost boost = boosts.get(at);
+      if (boost.filter() != null) {
+        factors[at] = new FilterBoost(RowFilter.allOf(boost.filter(), spec), boost.weight());
+      } else {
+        factors[at] = new FieldBoost(Objects.requireNonNull(boost.field()), boost.weight(), spec);
+        first = at;
+      }
+    }
+    lead = first;
   }
 
   static @Nullable Booster of(Query query) {
-    Boost boost = query.request().boost();
-    return boost == null ? null : new Booster(query, boost);
+    List<Boost> boosts = query.request().boost();
+    return boosts.isEmpty() ? null : new Booster(boosts, query.spec());
   }
 
-  void enter(RowsObject rows) {
-    column = rows.reader(place);
-    Arrays.fill(ordinals, -1);
+  /** A lift of 1 doubles relevance, and one of -1 halves it. */
+  static float factorOfLift(double lift) {
+    return (float) (lift >= 0 ? 1 + lift : 1 / (1 - lift));
   }
 
-  /** That of the present segment. */
-  ColumnReader column() {
-    return Objects.requireNonNull(column);
-  }
-
-  /** Whether a higher value never has a lower factor. Otherwise it never has a higher one. */
-  boolean rises() {
-    return weight >= 0;
-  }
-
-  /** Over 0, and 1 for a row whose value is 0 or missing. Of several values the highest counts. */
-  float factor(int row) {
-    return factorOf(column().highest(row));
-  }
-
-  float factorOf(int ordinal) {
-    int slot = ordinal % SLOTS;
-    if (ordinals[slot] != ordinal) {
-      byte[] bytes = column().value(ordinal);
-      double value = bytes == null ? 0 : ((Number) SortableBytes.value(type, bytes)).doubleValue();
-      double lift =
-          weight * PER_TENFOLD * Math.signum(value) * StrictMath.log10(1 + Math.abs(value));
-      ordinals[slot] = ordinal;
-      factors[slot] = (float) (lift >= 0 ? 1 + lift : 1 / (1 - lift));
+  void enter(OpenSegment segment) {
+    for (Factor factor : factors) {
+      factor.enter(segment);
     }
-    return factors[slot];
+  }
+
+  float factor(int row) {
+    if (isSingle()) {
+      return factors[0].of(row);
+    }
+    double product = 1;
+    for (Factor factor : factors) {
+      product *= factor.of(row);
+    }
+    return bounded(product);
+  }
+
+  boolean isSingle() {
+    return factors.length == 1;
+  }
+
+  /** The boost whose column lists the rows in roughly the order of their factors, if any does. */
+  @Nullable FieldBoost lead() {
+    return lead < 0 ? null : (FieldBoost) factors[lead];
+  }
+
+  /**
+   * By ordinal of the {@link #lead}, the highest factor that a row of the present segment can have.
+   * It multiplies in the order that {@link #factor} does, so no rounding lifts a row above it.
+   */
+  IntToDoubleFunction ceilings() {
+    FieldBoost leading = Objects.requireNonNull(lead());
+    double[] most = Arrays.stream(factors).mapToDouble(Factor::most).toArray();
+    return ordinal -> {
+      double product = 1;
+      for (int at = 0; at < most.length; at++) {
+        product *= at == lead ? leading.factorOf(ordinal) : most[at];
+      }
+      return bounded(product);
+    };
+  }
+
+  private static float bounded(double product) {
+    return (float) Math.clamp(product, 1 / MOST, MOST);
   }
 }

@@ -4,16 +4,19 @@ import dev.tidemark.api.Filter;
 import dev.tidemark.api.VectorQuery;
 import dev.tidemark.engine.FacetCounts;
 import dev.tidemark.engine.Matches;
+import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.Range;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.ShardSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,8 @@ final class Collector {
   private final Query query;
   private final int level;
   private final List<RowFilter.OnField> plain = new ArrayList<>();
-  private final List<RowFilter> joined = new ArrayList<>(0);
+  private final List<Restriction> joined = new ArrayList<>(0);
+  private final BitSet promotedRows;
 
   private final List<FacetCounter> facets = new ArrayList<>();
   private final List<FacetCounts> counts;
@@ -58,10 +62,11 @@ final class Collector {
   Collector(SearchContext context, int level) {
     this.query = context.query;
     this.level = level;
+    promotedRows = context.promotedRows;
     context.filters.forEach(this::require);
     counts = FacetCounts.forSearch(query.facets().size());
     for (int f = 0; f < counts.size(); f++) {
-      facets.add(new FacetCounter(placeOf(query.facets().get(f)), counts.get(f), context));
+      facets.add(FacetCounter.of(query.facets().get(f), counts.get(f), context));
     }
     query.stats().forEach(field -> ranges.add(new RangeFinder(placeOf(field))));
     String groupBy = query.request().groupBy();
@@ -73,10 +78,10 @@ final class Collector {
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
     readsEachMatch = groupBy != null || (vector != null && vector.minSimilarity() != null);
-    if (vector == null || query.isHybrid()) {
+    if (vector == null || query.isHybrid() || level == Matches.PROMOTED) {
       nearest = null;
     } else {
-      nearest = query.request().sort().isEmpty() ? new NearestRows(context, vector, top) : null;
+      nearest = query.ordering().isByScoreAlone() ? new NearestRows(context, vector, top) : null;
       require(RowFilter.of(Filter.exists(vector.field(), true), query.spec()));
     }
   }
@@ -152,6 +157,19 @@ final class Collector {
     }
   }
 
+  /** Counts those of some of the present segment's rows that pass, for a caller that ranks them. */
+  void countUnranked(BitSet rows, IntConsumer passing) {
+    Pass present = Objects.requireNonNull(pass);
+    for (int row = rows.nextSetBit(0); row >= 0; block.size = 0) {
+      for (; row >= 0 && !block.isFull(); row = rows.nextSetBit(row + 1)) {
+        block.add(row, 0);
+      }
+      present.filter();
+      present.count();
+      Arrays.stream(block.rows, 0, block.size).forEach(passing);
+    }
+  }
+
   void flush() throws IOException {
     if (pass != null && block.size > 0) {
       pass.flush();
@@ -184,20 +202,18 @@ final class Collector {
 
   Matches finish() {
     byId.offerPage(block);
+    return finish(top.fetch());
+  }
+
+  Matches finish(List<Partial.Ranked> hits) {
     facets.forEach(FacetCounter::finish);
     List<Range> found =
         ranges.isEmpty() ? List.of() : ranges.stream().map(RangeFinder::range).toList();
     return new Matches(
-        level,
-        passed,
-        total,
-        top.fetch(),
-        counts,
-        found,
-        grouping == null ? null : grouping.groups);
+        level, passed, total, hits, counts, found, grouping == null ? null : grouping.groups);
   }
 
-  private void require(RowFilter compiled) {
+  private void require(Restriction compiled) {
     if (compiled instanceof RowFilter.OnField onField) {
       plain.add(onField);
     } else {
@@ -227,7 +243,7 @@ final class Collector {
       this.dead = dead;
     }
 
-    void flush() throws IOException {
+    void filter() {
       List<ColumnFilter> all = filters();
       for (int f = 0; block.size > 0 && f < all.size(); f++) {
         all.get(f).apply(block);
@@ -236,6 +252,10 @@ final class Collector {
       for (Consumer<Block> filter : joinedFilters) {
         filter.accept(block);
       }
+    }
+
+    void flush() throws IOException {
+      filter();
       anyPasses |= block.size > 0;
       if (named != null) {
         block.keep(named, true);
@@ -247,11 +267,15 @@ final class Collector {
         return;
       }
       passed += block.size;
-      if (counted != null) {
+      if (query.isHybrid()) {
         rank();
-        block.keep(counted, false);
+        if (counted != null) {
+          block.keep(counted, false);
+        }
+        block.drop(promotedRows);
         count();
       } else {
+        block.drop(promotedRows);
         count();
         rank();
       }
@@ -301,7 +325,7 @@ final class Collector {
           filters.add(each.filter(segment.rows));
         }
         if (!joined.isEmpty()) {
-          joinedFilters = joined.stream().map(each -> each.in(segment.rows)).toList();
+          joinedFilters = joined.stream().map(each -> each.in(segment)).toList();
         }
       }
       return filters;

@@ -1,6 +1,7 @@
 package dev.tidemark.engine.flat;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
@@ -165,6 +166,16 @@ final class ColumnReader {
       for (int at = column.first(index), end = at + count; at < end; at++) {
         into.ints[into.length++] = lifted(column.distinctAt(at), part);
       }
+    }
+  }
+
+  /** Gives the ordinal of each of a row's values. */
+  void forEachOrdinal(int row, IntConsumer each) {
+    ColumnPart part = partOfRow(row);
+    Column column = part.column();
+    int index = part.indexOf(row);
+    for (int at = column.first(index), end = at + column.count(index); at < end; at++) {
+      each.accept(part.offset() + column.ordinalAt(at));
     }
   }
 

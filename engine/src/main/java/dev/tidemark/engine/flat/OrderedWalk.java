@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +14,7 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
   void offerBest(Block block) {
     SortKey key = top.firstKey();
     if (booster != null && key.isScore()) {
-      for (int part = 0; part < booster.column().parts(); part++) {
-        byBoost(booster, booster.column().part(part));
-      }
+      byBoost(booster, block);
       return;
     }
     ValueOrder stored = key.orderOf(key.column().stored);
@@ -55,33 +55,59 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
       if (!top.wantsOrdinal(part.offset() + ordinal, rank)) {
         return;
       }
-      offerRowsOf(part, ordinal, rank, key.isDescending());
+      offerRowsOf(
+          part,
+          ordinal,
+          key.isDescending(),
+          top.hasOneKey(),
+          row -> top.offer(row, rank, scoreOf(row)));
     }
   }
 
   /** A factor rises or falls with its value. A missing value counts as 0, wherever that lies. */
-  private void byBoost(Booster boost, ColumnPart part) {
-    int distinct = part.column().distinct();
-    int step = 0;
-    while (step < distinct
-        && offerBoosted(boost, part, boost.rises() ? distinct - step : step + 1)) {
-      step++;
+  private void byBoost(Booster boosts, Block block) {
+    FieldBoost lead = boosts.lead();
+    if (lead == null) {
+      offerAll(block);
+      return;
     }
-    offerBoosted(boost, part, Column.MISSING);
+    IntToDoubleFunction ceilings = boosts.ceilings();
+    boolean tie = boosts.isSingle() && top.hasOneKey();
+    for (int number = 0; number < lead.column().parts(); number++) {
+      ColumnPart part = lead.column().part(number);
+      int distinct = part.column().distinct();
+      int step = 0;
+      while (step < distinct
+          && offerBoosted(part, lead.rises() ? distinct - step : step + 1, ceilings, tie)) {
+        step++;
+      }
+      offerBoosted(part, Column.MISSING, ceilings, tie);
+    }
   }
 
-  /** False if no row with this factor or a lower one can be a hit. */
-  private boolean offerBoosted(Booster boost, ColumnPart part, int ordinal) {
-    int rank = SortKey.ofScore(boost.factorOf(part.offset() + ordinal));
-    boolean wanted = top.wantsRank(rank);
+  /** False if no row with this ordinal's factor or a lower one can be a hit. */
+  private boolean offerBoosted(
+      ColumnPart part, int ordinal, IntToDoubleFunction ceilings, boolean tie) {
+    float ceiling = (float) ceilings.applyAsDouble(part.offset() + ordinal);
+    boolean wanted = top.wantsRank(SortKey.ofScore(ceiling));
     if (wanted) {
-      offerRowsOf(part, ordinal, rank, true);
+      offerRowsOf(part, ordinal, true, tie, this::offerByScore);
     }
     return wanted;
   }
 
-  /** A row of several values is ranked {@code byHighest} of them, or else by its lowest. */
-  private void offerRowsOf(ColumnPart part, int ordinal, int rank, boolean byHighest) {
+  private boolean offerByScore(int row) {
+    float score = scoreOf(row);
+    return top.offer(row, SortKey.ofScore(score), score);
+  }
+
+  /**
+   * A row of several values is ranked {@code byHighest} of them, or else by its lowest.
+   *
+   * @param tie whether only their ids set the rows of one ordinal apart
+   */
+  private void offerRowsOf(
+      ColumnPart part, int ordinal, boolean byHighest, boolean tie, IntPredicate offer) {
     Column column = part.column();
     RowsObject rows = matches.rows;
     for (int at = column.start(ordinal), end = column.start(ordinal + 1); at < end; ) {
@@ -91,8 +117,8 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
           && part.isCurrent(row)
           && (!column.isMulti()
               || ordinal == (byHighest ? column.highest(index) : column.ordinal(index)))
-          && !top.offer(row, rank, scoreOf(row))
-          && top.hasOneKey()) {
+          && !offer.test(row)
+          && tie) {
         // The rest of this shard's rows with that value have higher ids, and would lose too.
         int nextShard = rows.start(rows.shard(row) + 1);
         at = nextShard == rows.size() ? end : column.placeOf(part.countBefore(nextShard), at, end);

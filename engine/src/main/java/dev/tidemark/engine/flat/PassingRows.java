@@ -22,7 +22,7 @@ final class PassingRows {
   private final boolean whole;
   private final BitSet dead;
   private final List<ColumnFilter> plain;
-  private final List<RowFilter> joined;
+  private final List<Restriction> joined;
   private final int count;
   private @Nullable FixedBitSet mask;
 
@@ -32,7 +32,7 @@ final class PassingRows {
       ShardSet shards,
       BitSet dead,
       List<ColumnFilter> plain,
-      List<RowFilter> joined,
+      List<Restriction> joined,
       Block block) {
     this.segment = segment;
     this.shards = shards;
@@ -105,7 +105,7 @@ final class PassingRows {
         words[w] &= ~deadWords[w];
       }
       plain.forEach(filter -> bits.and(filter.mask()));
-      joined.forEach(filter -> bits.and(filter.mask(rows)));
+      joined.forEach(filter -> filter.narrow(segment, bits));
       mask = bits;
     }
     return mask;

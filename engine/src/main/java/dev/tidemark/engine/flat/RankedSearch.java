@@ -28,6 +28,9 @@ final class RankedSearch implements SegmentSearch {
   /** No dead row is among the {@link Candidates}. */
   private static final BitSet NONE_DEAD = new BitSet(0);
 
+  /** With more, a score's fraction would be rounded up to the next whole number. */
+  private static final float MOST_RELEVANCE = 1 << 22;
+
   private final SearchContext context;
   private final QueryWords words;
   private final List<Searched> fields;
@@ -98,7 +101,7 @@ final class RankedSearch implements SegmentSearch {
     }
     segment = visited;
     if (booster != null) {
-      booster.enter(visited.rows);
+      booster.enter(visited);
     }
     candidates.enter(visited, shards, deadRows);
     if (matching != null) {
@@ -178,7 +181,7 @@ final class RankedSearch implements SegmentSearch {
     Batch batch = window.batch;
     float[] scores = window.relevance;
     for (int i = 0; booster != null && i < batch.size; i++) {
-      scores[i] *= booster.factor(batch.rows[i]);
+      scores[i] = Math.min(MOST_RELEVANCE, scores[i] * booster.factor(batch.rows[i]));
     }
     for (int i = 0; i < batch.size; i++) {
       // No relevance lifts a row past one with a closer match of all the words.

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.FixedBitSet;
 
 /** A filter of any shape, ready to be bound to each segment. */
-sealed interface RowFilter {
+sealed interface RowFilter extends Restriction {
   static RowFilter of(Filter filter, CollectionSpec spec) {
     if (filter.field() != null) {
       return new OnField(RowsObject.placeOf(spec, filter.field()), new Condition(filter));
@@ -27,11 +27,17 @@ sealed interface RowFilter {
                 .toList()));
   }
 
-  /** What drops the rows that fail from a block of this segment. */
-  Consumer<Block> in(RowsObject rows);
+  static RowFilter allOf(List<Filter> filters, CollectionSpec spec) {
+    return of(filters.size() == 1 ? filters.getFirst() : Filter.allOf(filters), spec);
+  }
+
+  @Override
+  default void narrow(OpenSegment segment, FixedBitSet live) {
+    live.and(mask(segment));
+  }
 
   /** A new mask of all the segment's rows that pass, live or not. */
-  FixedBitSet mask(RowsObject rows);
+  FixedBitSet mask(OpenSegment segment);
 
   record OnField(int place, Condition condition) implements RowFilter {
     ColumnFilter filter(RowsObject rows) {
@@ -39,28 +45,28 @@ sealed interface RowFilter {
     }
 
     @Override
-    public Consumer<Block> in(RowsObject rows) {
-      return filter(rows)::apply;
+    public Consumer<Block> in(OpenSegment segment) {
+      return filter(segment.rows)::apply;
     }
 
     @Override
-    public FixedBitSet mask(RowsObject rows) {
-      return filter(rows).mask();
+    public FixedBitSet mask(OpenSegment segment) {
+      return filter(segment.rows).mask();
     }
   }
 
   record All(List<RowFilter> parts) implements RowFilter {
     @Override
-    public Consumer<Block> in(RowsObject rows) {
-      List<Consumer<Block>> tests = parts.stream().map(part -> part.in(rows)).toList();
+    public Consumer<Block> in(OpenSegment segment) {
+      List<Consumer<Block>> tests = parts.stream().map(part -> part.in(segment)).toList();
       return block -> tests.forEach(test -> test.accept(block));
     }
 
     @Override
-    public FixedBitSet mask(RowsObject rows) {
-      var mask = new FixedBitSet(rows.size());
-      mask.set(0, rows.size());
-      parts.forEach(part -> mask.and(part.mask(rows)));
+    public FixedBitSet mask(OpenSegment segment) {
+      var mask = new FixedBitSet(segment.rows.size());
+      mask.set(0, segment.rows.size());
+      parts.forEach(part -> mask.and(part.mask(segment)));
       return mask;
     }
   }
@@ -72,15 +78,15 @@ sealed interface RowFilter {
     }
 
     @Override
-    public FixedBitSet mask(RowsObject rows) {
-      FixedBitSet mask = part.mask(rows);
-      mask.flip(0, rows.size());
+    public FixedBitSet mask(OpenSegment segment) {
+      FixedBitSet mask = part.mask(segment);
+      mask.flip(0, segment.rows.size());
       return mask;
     }
 
     @Override
-    public Consumer<Block> in(RowsObject rows) {
-      Consumer<Block> test = part.in(rows);
+    public Consumer<Block> in(OpenSegment segment) {
+      Consumer<Block> test = part.in(segment);
       return block -> {
         System.arraycopy(block.rows, 0, passed.rows, 0, block.size);
         passed.size = block.size;

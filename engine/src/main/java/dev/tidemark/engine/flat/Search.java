@@ -50,7 +50,7 @@ final class Search implements SegmentSearch {
     }
     collector.enter(segment, dead);
     if (booster != null) {
-      booster.enter(rows);
+      booster.enter(segment);
     }
     if (found != null) {
       for (int row : found) {

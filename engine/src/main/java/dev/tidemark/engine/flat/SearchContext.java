@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.Filter;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
@@ -11,14 +12,21 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one search of one slice share. */
 final class SearchContext {
   @SuppressWarnings("ArrayRecordComponent")
-  private record WantedId(int shard, byte[] id) {}
+  record WantedId(int shard, byte[] id) {
+    /** Negative unless one of these shards has it. */
+    int rowIn(RowsObject rows, ShardSet shards) {
+      return shards.contains(shard) ? rows.find(shard, id) : -1;
+    }
+  }
 
   private record Lengths(StoredObject rows, IndexLabel index) {}
 
@@ -26,8 +34,11 @@ final class SearchContext {
   final HeapAllowance heap;
   final SharedFacets facets;
 
-  /** The request's filters, which all of a query's levels share. */
-  final List<RowFilter> filters;
+  /** What all of a query's levels filter by. Those that read rows' texts come last. */
+  final List<Restriction> filters = new ArrayList<>();
+
+  /** The rows of the present segment that a {@link PromotingSearch} has counted already. */
+  final BitSet promotedRows = new BitSet(0);
 
   private final Vocabulary vocabulary;
   private final KeywordWords keywords;
@@ -48,16 +59,37 @@ final class SearchContext {
     this.query = query;
     this.vocabulary = vocabulary;
     this.deadline = deadline;
-    filters =
-        query.request().filter().stream().map(each -> RowFilter.of(each, query.spec())).toList();
-    List<String> given = query.request().ids();
+    SearchRequest request = query.request();
+    addFilters(request.filter());
+    if (!query.loosens()) {
+      addFilters(request.scope());
+    }
+    PhraseFilter.addAll(request.without(), false, this, filters);
+    PhraseFilter.addAll(request.phrases(), true, this, filters);
+    List<String> given = request.ids();
     ids = given == null ? null : given.stream().distinct().map(this::locate).toList();
+  }
+
+  private void addFilters(List<Filter> all) {
+    for (Filter filter : all) {
+      filters.add(RowFilter.of(filter, query.spec()));
+    }
   }
 
   SegmentSearch search() {
     SearchRequest request = query.request();
-    boolean ranked = request.query() != null || !request.weights().isEmpty();
-    return ranked && !query.words().isEmpty() ? new RankedSearch(this) : new Search(this);
+    boolean ranked =
+        (request.query() != null || !request.weights().isEmpty()) && !query.words().isEmpty();
+    SegmentSearch search = ranked ? new RankedSearch(this) : new Search(this);
+    if (ranked || query.filtersByWords()) {
+      keywords.checkLimit(query);
+    }
+    if (!query.promoted().ids().isEmpty()) {
+      search = new PromotingSearch(this, search);
+    }
+    return query.loosens() && !request.scope().isEmpty()
+        ? new ScopedSearch(RowFilter.allOf(request.scope(), query.spec()), search)
+        : search;
   }
 
   QueryWords words() {
@@ -103,7 +135,7 @@ final class SearchContext {
     var found = new int[ids.size()];
     int count = 0;
     for (WantedId id : ids) {
-      int row = shards.contains(id.shard) ? rows.find(id.shard, id.id) : -1;
+      int row = id.rowIn(rows, shards);
       if (row >= 0) {
         found[count++] = row;
       }
@@ -118,7 +150,7 @@ final class SearchContext {
     }
   }
 
-  private WantedId locate(String id) {
+  WantedId locate(String id) {
     byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
     return new WantedId(ShardHash.shard(bytes, query.spec().shards()), bytes);
   }

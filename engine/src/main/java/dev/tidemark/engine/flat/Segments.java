@@ -1,6 +1,5 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.api.Filter;
 import dev.tidemark.api.ShardView;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Deadline;
@@ -97,12 +96,11 @@ final class Segments implements Searchable {
     }
     return switch (query.loosening().round()) {
       case NEIGHBOURS -> {
-        List<Filter> filters = query.request().filter();
-        Partial ofAll = visit(query.forNeighbours(List.of()), asked, deadline, heap, cores);
+        Partial ofAll = visit(query.forNeighbours(false), asked, deadline, heap, cores);
         Partial passing =
-            filters.isEmpty()
-                ? ofAll
-                : visit(query.forNeighbours(filters), asked, deadline, heap, cores);
+            query.isFiltered()
+                ? visit(query.forNeighbours(true), asked, deadline, heap, cores)
+                : ofAll;
         yield new Partial(asked, Census.of(Neighbours.of(ofAll, passing)), List.of(), List.of());
       }
       case NEAREST_PASSING -> visit(query.forNearestPassing(), asked, deadline, heap, cores);
@@ -131,9 +129,6 @@ final class Segments implements Searchable {
     var keywords = new KeywordWords(this, vocabulary.cache, heap);
     SegmentSearch search =
         new SearchContext(query, vocabulary, keywords, facets, deadline, heap).search();
-    if (search instanceof RankedSearch) {
-      keywords.checkLimit(query);
-    }
     search.prefetch(segments);
     var read = new ArrayList<Piece>();
     try {

@@ -6,8 +6,12 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Drops the rows of one segment that are under {@code min_similarity}. All must have a vector. */
-record SimilarityFilter(VectorIndex.Scorer scorer, float least) {
+/**
+ * Drops the rows of one segment that are under {@code min_similarity}. All must have a vector.
+ *
+ * @param scores whether the others get their cosines, for a sort that has the score among its keys
+ */
+record SimilarityFilter(VectorIndex.Scorer scorer, float least, boolean scores) {
   /** Null if the search has no such bound on all its matches. */
   static @Nullable SimilarityFilter of(Query query, OpenSegment segment) throws IOException {
     VectorQuery vector = query.request().vector();
@@ -17,7 +21,9 @@ record SimilarityFilter(VectorIndex.Scorer scorer, float least) {
     float[] target = VectorIndex.targetOf(vector, query.spec());
     int place = RowsObject.placeOf(query.spec(), vector.field());
     return new SimilarityFilter(
-        segment.vectors(vector.field()).scorer(target, segment.rows, place), query.minSimilarity());
+        segment.vectors(vector.field()).scorer(target, segment.rows, place),
+        query.minSimilarity(),
+        query.ordering().scoreKey() >= 0 && !query.ordering().isByScoreAlone());
   }
 
   /** Rough scores differ between machines, so the exact cosine decides where it is close. */
@@ -27,10 +33,11 @@ record SimilarityFilter(VectorIndex.Scorer scorer, float least) {
     for (int i = 0; i < block.size; i++) {
       float over = 2 * block.scores[i] - 1 - least;
       if (Math.abs(over) > NearestRows.ROUNDING ? over > 0 : scorer.exactly(block, i) >= least) {
+        block.scores[kept] = scores ? scorer.exactly(block, i) : 0;
         block.rows[kept++] = block.rows[i];
       }
     }
     block.size = kept;
-    Arrays.fill(block.scores, 0);
+    Arrays.fill(block.scores, kept, Block.CAPACITY, 0);
   }
 }

@@ -57,8 +57,7 @@ final class TopHits {
     limit = query.wanted();
     byte[] position = query.after();
     after = position == null ? null : query.ordering().parts(position);
-    List<Ordering.Key> keys = query.ordering().keys();
-    boolean byScore = keys.size() == 1 && keys.getFirst().field() == null;
+    boolean byScore = query.ordering().isByScoreAlone();
     boolean plain = query.request().groupBy() == null && query.request().vector() == null;
     shortlist = byScore && plain && limit > 0 ? new Shortlist(limit, page) : null;
   }

@@ -97,7 +97,9 @@ public final class KeyValueEngine implements Engine {
       SearchRequest request = query.request();
       if (request.ids() == null
           || !query.ordering().keys().isEmpty()
-          || !request.filter().isEmpty()
+          || query.isFiltered()
+          || !request.scope().isEmpty()
+          || !request.promote().isEmpty()
           || !request.facets().isEmpty()
           || request.cursor() != null) {
         throw Checks.bad("this engine only looks up ids");

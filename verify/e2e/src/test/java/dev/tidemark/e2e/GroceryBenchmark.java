@@ -3,6 +3,7 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Facet;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Hit;
@@ -225,7 +226,9 @@ class GroceryBenchmark {
             .sorted(Comparator.comparingDouble(p -> request.sort().isEmpty() ? 0 : p.price()))
             .toList();
     Map<String, Map<Object, Long>> counts =
-        request.facets().stream().collect(Collectors.toMap(f -> f, f -> count(all, f)));
+        request.facets().stream()
+            .map(Facet::field)
+            .collect(Collectors.toMap(f -> f, f -> count(all, f)));
     Map<String, List<Long>> highest = new TreeMap<>();
     counts.forEach(
         (field, byValue) ->

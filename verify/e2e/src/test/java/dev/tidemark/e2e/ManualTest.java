@@ -12,9 +12,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Runs the commands of the manual's first three tasks in a shell, and looks for the output shown.
- */
+/** Runs the commands of four of the manual's tasks in a shell, and looks for the output shown. */
 class ManualTest {
   private static final Pattern COMMAND = Pattern.compile("(?m)^\\$ (.*)\n((?:[^$`].*\n)*)");
 
@@ -23,11 +21,12 @@ class ManualTest {
   @Test
   void everyCommandDoesAsThePageSays() throws Exception {
     var pages = new StringBuilder();
-    for (String page : List.of("run.md", "import.md", "drafts.md")) {
+    for (String page : List.of("run.md", "import.md", "drafts.md", "shop-page.md")) {
       pages.append(Files.readString(Path.of("../../docs", page)));
     }
     List<MatchResult> commands = COMMAND.matcher(pages).results().toList();
     assertThat(commands).hasSizeGreaterThan(25);
+    Files.createSymbolicLink(dir.resolve("docs"), Path.of("../../docs").toRealPath());
     try (LocalCluster cluster = Clusters.named("manual").nodes(2).start()) {
       for (MatchResult command : commands) {
         String printed = run(command.group(1), cluster);

@@ -11,6 +11,7 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DeleteRequest;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.api.EngineQuery;
+import dev.tidemark.api.Facet;
 import dev.tidemark.api.FenceRequest;
 import dev.tidemark.api.FieldRequest;
 import dev.tidemark.api.Filter;
@@ -60,6 +61,12 @@ class OpenApiTest {
               "search",
               SearchRequest.builder()
                   .text("oak")
+                  .boosts(
+                      List.of(Boost.of("price"), Boost.where(List.of(Filter.lt("price", 9)), -2)))
+                  .facetsBy(
+                      List.of(
+                          Facet.of("price"),
+                          Facet.of("price").withRanges(List.of(5)).named("bands")))
                   .filter(List.of(Filter.between("price", 1, 2.5)))
                   .sort(List.of(Sort.asc("price")))
                   .build()),
@@ -208,6 +215,7 @@ class OpenApiTest {
             SearchRequest.class,
             MultiSearchRequest.class,
             Boost.class,
+            Facet.class,
             Filter.class,
             Sort.class,
             VectorQuery.class,

@@ -1,5 +1,6 @@
 package dev.tidemark.bench.prices;
 
+import dev.tidemark.api.Facet;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Hit;
@@ -80,7 +81,7 @@ final class NaiveShop {
             .map(row -> new Hit(row.getKey(), 0, new RawJson(Json.write(row.getValue()))))
             .toList();
     var facets = new HashMap<String, List<FacetCount>>();
-    for (String field : request.facets()) {
+    for (String field : request.facets().stream().map(Facet::field).toList()) {
       List<String> values =
           matches.stream().map(row -> row.getValue().path(field).asString()).toList();
       facets.put(

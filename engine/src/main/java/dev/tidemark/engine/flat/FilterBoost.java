@@ -1,0 +1,56 @@
+package dev.tidemark.engine.flat;
+
+import java.util.Objects;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A boost of the rows that pass some filters. */
+final class FilterBoost implements Booster.Factor {
+  /** To test one row takes as long as to mask this many. */
+  private static final int ROWS_PER_TEST = 32;
+
+  private final RowFilter filter;
+  private final float factor;
+  private @Nullable OpenSegment segment;
+
+  /** A lone condition tests a segment's first rows one by one, since there may be no more. */
+  private @Nullable ColumnFilter condition;
+
+  private int testsLeft;
+  private @Nullable FixedBitSet mask;
+
+  FilterBoost(RowFilter filter, double weight) {
+    this.filter = filter;
+    factor = Booster.factorOfLift(weight);
+  }
+
+  @Override
+  public void enter(OpenSegment entered) {
+    segment = entered;
+    condition = filter instanceof RowFilter.OnField lone ? lone.filter(entered.rows) : null;
+    testsLeft = entered.rows.size() / ROWS_PER_TEST;
+    mask = null;
+  }
+
+  @Override
+  public float of(int row) {
+    boolean passes =
+        mask == null && condition != null && testsLeft-- > 0
+            ? condition.passesRow(row)
+            : mask().get(row);
+    return passes ? factor : 1;
+  }
+
+  @Override
+  public float most() {
+    int passing = mask().cardinality();
+    return passing == 0 ? 1 : passing == mask().length() ? factor : Math.max(1, factor);
+  }
+
+  private FixedBitSet mask() {
+    if (mask == null) {
+      mask = filter.mask(Objects.requireNonNull(segment));
+    }
+    return mask;
+  }
+}
