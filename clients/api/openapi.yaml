@@ -1709,8 +1709,9 @@ components:
           description: Present while a segment of current has patches or revisions that are not settled.
           type: boolean
         skipped_epochs:
-          description: The upload epochs that restores have jumped over. Revisions are dated without them.
-          $ref: '#/components/schemas/Count'
+          description: The upload epochs that restores have jumped over. Revisions are dated without them. It is negative for a collection that was restored from an older cluster.
+          type: integer
+          format: int64
         keeps_deletes:
           description: Present while a draft needs each delete, also of a row that its batch writes again. A draft may begin before a seal is posted, so a pipeline should always keep them.
           type: boolean

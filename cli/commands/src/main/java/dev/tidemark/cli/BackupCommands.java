@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.api.Checks;
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
+import dev.tidemark.coordinator.backup.CollectionRecovery;
 import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
@@ -14,6 +15,8 @@ import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +46,20 @@ abstract class BackupCommands implements Callable<Integer> {
   @Command(name = "restore", description = "Fill a new cluster from a backup.")
   static final class Restore extends BackupCommands {
     @Mixin AssumeStopped assumeStopped;
+
+    @ArgGroup(exclusive = false)
+    @Nullable CollectionRestore one;
+
+    @Override
+    void run(RemoteCatalog catalog, ObjectStore objects, BackupLocation backup) throws IOException {
+      if (one == null) {
+        super.run(catalog, objects, backup);
+      } else {
+        Manifest manifest = backup.manifest();
+        var recovery = new CollectionRecovery(catalog, objects, backup, super::copied);
+        one.run(recovery, manifest.catalog(), manifest.takenAtMs(), output);
+      }
+    }
 
     @Override
     Manifest transfer(
@@ -92,9 +109,13 @@ abstract class BackupCommands implements Callable<Integer> {
     try (Wire wire = group.connect();
         ObjectStore objects = ObjectStore.openExisting(store);
         BackupLocation backup = BackupLocation.open(location)) {
-      report(transfer(new RemoteCatalog(wire, group.coordinators), objects, backup, this::copied));
+      run(new RemoteCatalog(wire, group.coordinators), objects, backup);
     }
     return 0;
+  }
+
+  void run(RemoteCatalog catalog, ObjectStore objects, BackupLocation backup) throws IOException {
+    report(transfer(catalog, objects, backup, this::copied));
   }
 
   private synchronized void copied(long bytes) {

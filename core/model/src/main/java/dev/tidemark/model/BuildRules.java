@@ -10,7 +10,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  *     within a node's reserve
  * @param maxSpanningBytes a batch with a larger charge than this is split by shard
  * @param edits whether any segment of current has {@link Content#editCount edits}
- * @param skippedEpochs the upload epochs that restores have jumped over
+ * @param skippedEpochs the upload epochs that restores have jumped over. It is negative for a
+ *     collection that was restored from an older cluster.
  * @param keepsDeletes whether a seal keeps the delete of a row that its batch writes again. That
  *     takes the row's revision to a draft, which would otherwise lose it ({@code RebuildTest}).
  */

@@ -280,6 +280,23 @@ public record CollectionSpec(
         && lost.stream().anyMatch(gap -> gap.after() < change && change <= gap.through());
   }
 
+  /** This collection under another name and id, with every setting that it has. */
+  public CollectionSpec renamed(String newName, long newId) {
+    return new CollectionSpec(
+        newName,
+        newId,
+        shards,
+        copies,
+        fields,
+        indexes,
+        engine,
+        lost,
+        settings,
+        synonyms,
+        edition,
+        quotaBytes);
+  }
+
   /** The same definition for a draft, whose numbers have the same gaps. */
   public CollectionSpec named(String other) {
     return new CollectionSpec(

@@ -238,15 +238,14 @@ public record Content(
         rowCount,
         deleteCount,
         place.apply(rows),
-        indexes.stream()
-            .map(index -> new Index(index.field(), index.settings(), place.apply(index.object())))
-            .toList(),
+        indexes.stream().map(index -> index.in(place.apply(index.object()))).toList(),
         editCount,
         noSettledRevisions,
         largeRows,
         patchBytes,
         summarizes,
-        patches);
+        patches,
+        metadata);
   }
 
   /** The same rows with {@code index} in place of any that the field has. */

@@ -16,4 +16,9 @@ public record Index(
   public Index(String field, IndexSettings settings, StoredObject object) {
     this(field, settings, object, null);
   }
+
+  /** The same index, as another object. */
+  public Index in(StoredObject other) {
+    return new Index(field, settings, other, metadata);
+  }
 }

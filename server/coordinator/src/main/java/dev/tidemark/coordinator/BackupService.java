@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.ReceiptBucket;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.StagedReceipts;
+import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
@@ -42,18 +43,22 @@ final class BackupService {
   private final CatalogReplica replica;
   private final Function<byte[], CompletableFuture<Boolean>> log;
   private final Consumer<Call.Reserve> firstCell;
+  private final RestoreSteps steps;
   private final Supplier<Coordinators> own;
   private final Spool spool;
-  private final Semaphore turns = new Semaphore(2);
+  private final Semaphore largeTurns = new Semaphore(2);
+  private final Semaphore smallTurns = new Semaphore(16);
 
   BackupService(
       Inbox inbox,
       CatalogReplica replica,
       Function<byte[], CompletableFuture<Boolean>> log,
       Consumer<Call.Reserve> firstCell,
+      RestoreSteps steps,
       Supplier<Coordinators> own,
       Spool spool) {
     this.firstCell = firstCell;
+    this.steps = steps;
     this.own = own;
     this.inbox = inbox;
     this.replica = replica;
@@ -65,12 +70,24 @@ final class BackupService {
     return handlers
         .serveAnyCluster(RemoteCatalog.EXPORT, (_, at) -> inTurn(() -> export(at)))
         .serveAnyCluster(RemoteCatalog.HOLD, (_, files) -> inbox.call(files))
-        .serveAnyCluster(RemoteCatalog.IMPORT, (_, part) -> inTurn(() -> take(part)));
+        .serveAnyCluster(
+            RemoteCatalog.IMPORT,
+            (_, part) -> inTurn(() -> take(part, RemoteCatalog.Import.class, this::restore)))
+        .serveAnyCluster(
+            RemoteCatalog.LARGE_STEP,
+            (_, part) -> inTurn(() -> take(part, RestoreStep.class, steps::take)))
+        .serveAnyCluster(
+            RemoteCatalog.STEP, (_, step) -> inTurn(smallTurns, () -> steps.take(step)));
   }
 
   private <T> CompletableFuture<T> inTurn(Callable<T> work) {
+    return inTurn(largeTurns, work);
+  }
+
+  private static <T> CompletableFuture<T> inTurn(Semaphore turns, Callable<T> work) {
     if (!turns.tryAcquire()) {
-      throw new TidemarkException(ErrorCode.OVERLOADED, "other backups are reading the catalog");
+      throw new TidemarkException(
+          ErrorCode.OVERLOADED, "other backups or restores are using the catalog");
     }
     return CompletableFuture.supplyAsync(
             () -> {
@@ -98,14 +115,14 @@ final class BackupService {
     return new RemoteCatalog.Part(at, bytes, last);
   }
 
-  private boolean take(RemoteCatalog.Part part) throws IOException {
+  private <T> boolean take(RemoteCatalog.Part part, Class<T> type, Consumer<T> whole)
+      throws IOException {
     long transfer = part.at().transfer();
     FileChannel file = part.at().offset() == 0 ? spool.create(transfer) : spool.get(transfer);
     Channels.newOutputStream(file.position(part.at().offset())).write(part.bytes());
     if (part.last()) {
       try {
-        restore(
-            Format.unpack(Channels.newInputStream(file.position(0)), RemoteCatalog.Import.class));
+        whole.accept(Format.unpack(Channels.newInputStream(file.position(0)), type));
       } finally {
         spool.remove(transfer);
       }

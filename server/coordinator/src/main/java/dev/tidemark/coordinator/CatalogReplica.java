@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
 import dev.tidemark.core.catalog.Restore;
@@ -53,7 +54,11 @@ final class CatalogReplica implements Replica {
 
   /** Encodes an entry that this member is about to append. */
   byte[] encode(LogEntry entry) {
-    byte[] bytes = Format.encode(entry);
+    boolean hasCollection =
+        entry instanceof LogEntry.Planned(Batch batch)
+            && batch.records().stream()
+                .anyMatch(CatalogRecord.CollectionRestored.class::isInstance);
+    byte[] bytes = hasCollection ? Format.encodeSharing(entry) : Format.encode(entry);
     own.add(new Encoded(entry, bytes));
     return bytes;
   }
@@ -130,6 +135,10 @@ final class CatalogReplica implements Replica {
       announced = cells;
       cells.ifPresent(announce);
     }
+  }
+
+  synchronized Optional<Cells> cells() {
+    return catalog.directory().cells();
   }
 
   synchronized long position() {

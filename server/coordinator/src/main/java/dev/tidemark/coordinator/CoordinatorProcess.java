@@ -185,7 +185,8 @@ public final class CoordinatorProcess implements AutoCloseable {
                     inbox,
                     replica,
                     log::append,
-                    heartbeat::reserve,
+                    heartbeat::askFirstCell,
+                    new RestoreSteps(inbox, replica, fence, heartbeat),
                     roster::coordinators,
                     parts.own(new Spool(config.directory())))
                 .addTo(ofCells)

@@ -1,6 +1,8 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.planner.Planner;
+import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
@@ -18,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /**
  * What waits for the planner's thread. Calls and messages are bounded apart, so that a flood of
@@ -48,7 +51,16 @@ final class Inbox implements PeerServer.Events {
 
   record Received(String peer, FromPeer message) implements Event {}
 
-  record Called<R>(Call<R> call, CompletableFuture<R> answer) implements Event {}
+  /** An event that the planner answers. */
+  sealed interface Request<R> extends Event {
+    CompletableFuture<R> answer();
+  }
+
+  record Called<R>(Call<R> call, CompletableFuture<R> answer) implements Request<R> {}
+
+  /** One that is no peer's {@link Call}. Whoever asks bounds how many wait. */
+  record Asked<R>(BiConsumer<Planner, Responder<R>> question, CompletableFuture<R> answer)
+      implements Request<R> {}
 
   /** Only wakes the thread, which then looks at the log for itself. */
   record Wake() implements Event {}
@@ -117,6 +129,12 @@ final class Inbox implements PeerServer.Events {
     return called.answer();
   }
 
+  <R> CompletableFuture<R> ask(BiConsumer<Planner, Responder<R>> question) {
+    var asked = new Asked<>(question, new CompletableFuture<R>());
+    events.add(asked);
+    return asked.answer();
+  }
+
   private Shares placesFor(Call<?> call) {
     return isSeal(call) ? sealPlaces : callPlaces;
   }
@@ -170,7 +188,7 @@ final class Inbox implements PeerServer.Events {
       case Linked(String peer, boolean _) -> {
         return new Linked(peer, Objects.requireNonNull(links.remove(peer)));
       }
-      case Wake _ -> {}
+      case Wake _, Asked<?> _ -> {}
     }
     return event;
   }

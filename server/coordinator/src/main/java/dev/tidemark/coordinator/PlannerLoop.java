@@ -155,7 +155,7 @@ final class PlannerLoop implements AutoCloseable {
       endTerm();
     }
     for (Inbox.Event event : burst.subList(taken, burst.size())) {
-      if (event instanceof Inbox.Called<?> called) {
+      if (event instanceof Inbox.Request<?> called) {
         PlannerTerm.refuseAsNotLeader(called);
       }
     }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -35,7 +36,7 @@ final class PlannerTerm {
   private final Runnable wake;
   private final long restores;
   private final Planner leader;
-  private final Set<Inbox.Called<?>> unanswered =
+  private final Set<Inbox.Request<?>> unanswered =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Deque<CompletableFuture<Boolean>> batches = new ArrayDeque<>();
   private final Deque<CompletableFuture<Boolean>> rounds = new ArrayDeque<>();
@@ -129,11 +130,20 @@ final class PlannerTerm {
       }
       case Inbox.Received(String peer, FromPeer message) -> leader.receive(peer, message);
       case Inbox.Called<?> called -> call(called);
+      case Inbox.Asked<?> asked -> ask(asked);
       case Inbox.Wake _ -> {}
     }
   }
 
   private <R> void call(Inbox.Called<R> called) {
+    put(called, responder -> leader.call(called.call(), responder));
+  }
+
+  private <R> void ask(Inbox.Asked<R> asked) {
+    put(asked, responder -> asked.question().accept(leader, responder));
+  }
+
+  private <R> void put(Inbox.Request<R> called, Consumer<Responder<R>> toPlanner) {
     CompletableFuture<R> answer = called.answer();
     if (unanswered.size() >= MAX_UNANSWERED) {
       answer.completeExceptionally(
@@ -156,7 +166,7 @@ final class PlannerTerm {
           }
         };
     try {
-      leader.call(called.call(), responder);
+      toPlanner.accept(responder);
     } catch (RuntimeException e) {
       // Not retryable, or its caller would bring down each new planner in turn.
       responder.refuse(
@@ -185,7 +195,7 @@ final class PlannerTerm {
     unanswered.clear();
   }
 
-  static void refuseAsNotLeader(Inbox.Called<?> called) {
+  static void refuseAsNotLeader(Inbox.Request<?> called) {
     called
         .answer()
         .completeExceptionally(

@@ -147,11 +147,16 @@ class CellsTest {
       assertThat(search(through, "gone", "").status()).isEqualTo(404);
       assertThat(through.post(path("never") + "/rows", "{\"id\": \"a\"}").status()).isEqualTo(404);
     }
-    assertThat(create(inFirst, "gone", FIRST).status()).isEqualTo(409);
     assertThat(cellOf(create(inFirst, "gone", null))).isEqualTo(SECOND);
     JsonNode again = search(inFirst, "gone", "").ok();
     assertThat(again.get("version").asLong()).isGreaterThan(last);
     assertThat(again.get("total").asInt()).isZero();
+    assertThat(create(inFirst, "gone", FIRST).status()).isEqualTo(409);
+
+    inFirst.call("DELETE", path("gone"), "").ok();
+    assertThat(cellOf(create(inFirst, "gone", FIRST))).isEqualTo(FIRST);
+    assertThat(search(inSecond, "gone", "").ok().get("version").asLong())
+        .isGreaterThan(again.get("version").asLong());
   }
 
   @Test

@@ -103,6 +103,24 @@ class OwnEngineTest {
   }
 
   @Test
+  void oneIsRestoredUnderAnotherNameAndItsPipelineGoesOn() throws IOException {
+    create("saved");
+    seal("saved", segment("saved", 0, 1), segment("saved", 1, 20));
+    var cli =
+        new Cli(
+            List.of(
+                "--coordinators=" + cluster.process("c1").address(),
+                "--store=" + cluster.dir().resolve("store")));
+    cli.ok("backup", dir.resolve("backup"));
+    client.admin().drop("saved");
+    cli.ok("restore", dir.resolve("backup"), "--collection=saved", "--as=restored");
+
+    assertThat(sum("restored", seal("restored", segment("restored", 0, 300)))).isEqualTo(321);
+    assertThat(Eventually.settled(client, "restored").bytes()).isEqualTo(3 << 20);
+    client.admin().drop("restored");
+  }
+
+  @Test
   void oneSealAddsAndRemovesSegmentsAndIndexesAlsoInACopyThatFollows() throws IOException {
     create("atomic");
     seal("atomic", segment("atomic", 0, 1), segment("atomic", 1, 20));

@@ -164,6 +164,37 @@ final class History {
     this.sim = sim;
   }
 
+  /** What a collection held at some moment. */
+  static final class Kept {
+    private final Truth truth = new Truth();
+  }
+
+  Kept keep(String collection) {
+    var kept = new Kept();
+    copyRows(truth(state(collection).spec()), kept.truth);
+    return kept;
+  }
+
+  /** A restore has begun to copy files, for a collection that is to hold what was kept. */
+  void restoring(long id, String name, Kept kept) {
+    var truth = new Truth();
+    copyRows(kept.truth, truth);
+    truths.put(id, truth);
+    names.put(id, name);
+  }
+
+  private static void copyRows(Truth from, Truth to) {
+    to.latest.putAll(from.latest);
+    to.digests.putAll(from.digests);
+    to.checkpoints.putAll(from.checkpoints);
+    to.edition = from.edition;
+  }
+
+  private void restored(CollectionState state) {
+    checkNewest(state);
+    serve(state);
+  }
+
   void offered(List<Row> rows) {
     offers.put(rows.getFirst().write(), new Offer(rows, sim.clock.nowMs()));
   }
@@ -183,6 +214,7 @@ final class History {
     switch (record) {
       case CatalogRecord.TermStarted _ -> sim.tally.terms++;
       case CatalogRecord.Created created -> create(state(created.spec().name()));
+      case CatalogRecord.CollectionRestored r -> restored(r.state());
       case CatalogRecord.Drafted r -> draft(state(r.spec().name()), r.fromCurrent());
       case CatalogRecord.Followed r -> follow(state(r.collection()), 1);
       case CatalogRecord.FollowedTail r -> followAll(state(r.collection()));

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,21 @@ final class SimEngine {
       sum += byShard[shard];
     }
     return sum;
+  }
+
+  /** Each of these files has been copied to the name that it maps to. */
+  void copied(Map<String, String> names) {
+    UnaryOperator<StoredObject> copy =
+        old ->
+            new StoredObject(
+                names.getOrDefault(old.file(), old.file()),
+                old.offset(),
+                old.length(),
+                old.crc32c());
+    Map.copyOf(contents).forEach((object, rows) -> contents.put(copy.apply(object), rows));
+    Map.copyOf(fieldCounts).forEach((object, count) -> fieldCounts.put(copy.apply(object), count));
+    Map.copyOf(indexed)
+        .forEach((index, rows) -> indexed.putIfAbsent(copy.apply(index), copy.apply(rows)));
   }
 
   List<Row> rows(Content content) {

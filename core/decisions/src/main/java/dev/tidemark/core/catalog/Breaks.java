@@ -54,6 +54,12 @@ public final class Breaks {
         : spec.withId(catalog.floor()).withLost(new CollectionSpec.Gap(0, catalog.floor()));
   }
 
+  /** The id that the next collection gets, as {@link #inherited} has it. */
+  public static long nextId(Catalog catalog) {
+    return Math.max(
+        catalog.lastCollectionId() + 1, catalog.floor() < LOWEST_BASE ? 0 : catalog.floor());
+  }
+
   /**
    * What each planner of a catalog with a break records first, so that all members count one age.
    * The snapshots of release 0.2.0 do not say how many epochs a restore jumped over. A member that

@@ -406,6 +406,20 @@ public final class CallRules {
     return Receipts.key(collectionId, "file " + file);
   }
 
+  /** A restored collection's files count as committed, like those of a change. */
+  static Stream<Receipt> receiptsOfRestored(CollectionState state) {
+    long change = state.counters().seal();
+    return state.files().stream()
+        .sorted()
+        .map(it -> new Receipt(key(state.spec().id(), it), 0, change));
+  }
+
+  /** A restore makes the calls late that a create would, and ends its lease. */
+  static List<String> subjectsOfRestored(CollectionSpec spec) {
+    String name = spec.name();
+    return List.of(existence(name), settings(name), use(name), RestoreLease.used(spec.id()));
+  }
+
   /** Whether a change has named this file, so that no other ever can. */
   public static boolean wasCommitted(Catalog catalog, FileName name) {
     return catalog.receipts().find(key(name.collectionId(), name.toString())).isPresent();

@@ -167,10 +167,16 @@ public final class Catalog {
       case CatalogRecord.StoreStamped(long stamp) -> provenance = provenance.stamped(stamp);
       case CatalogRecord.OfCells r -> directory.replay(r);
       case CatalogRecord.Created(CollectionSpec spec) -> create(spec, floor, null);
+      case CatalogRecord.RestoreLeased(long id) -> lease(id);
+      case CatalogRecord.CollectionRestored(CollectionState state) -> restore(state);
       case CatalogRecord.Drafted r -> draft(r, format);
       case CatalogRecord.Staged r -> stage(r);
       case CatalogRecord.OfTrail r ->
-          edit(r, edit -> edit.trail().apply(r, get(DraftName.owner(r.collection())), age()));
+          edit(
+              r,
+              edit ->
+                  edit.trail()
+                      .apply(r, get(DraftName.owner(r.collection())), ageOf(r.collection())));
       case CatalogRecord.Published r -> {
         CollectionState draft = get(r.draft());
         SavedRows rows =
@@ -239,7 +245,7 @@ public final class Catalog {
             false,
             format < 3 ? owner.newestSpec().fieldsNotIn(record.spec()) : List.of(),
             false,
-            format < 3 ? null : Trail.from(rows, format, age()));
+            format < 3 ? null : Trail.from(rows, format, ageOf(owner.spec().name())));
     createDraft(record.spec(), draft, record.fromCurrent() ? rows : null);
   }
 
@@ -307,7 +313,23 @@ public final class Catalog {
             List.of(),
             draft,
             Map.of(),
-            Tail.EMPTY));
+            Tail.EMPTY,
+            0));
+  }
+
+  private void lease(long id) {
+    lastCollectionId = Math.max(lastCollectionId, id);
+    receipts.discardStaged(); // No restore of a whole catalog can take effect now.
+    revisions.mark(List.of(RestoreLease.held(id)), uploadEpoch, floor);
+  }
+
+  private void restore(CollectionState state) {
+    var edit = new CollectionEdit(state);
+    edit.placedAt(++revision);
+    add(edit.result());
+    loggedBytes += state.loggedBytes();
+    CallRules.receiptsOfRestored(state).forEach(receipts::put);
+    revisions.mark(CallRules.subjectsOfRestored(state.spec()), uploadEpoch, floor);
   }
 
   private void drop(String name, int format) {
@@ -347,7 +369,7 @@ public final class Catalog {
   }
 
   private void append(CollectionEdit edit, CatalogRecord.Appended record) {
-    long change = edit.append(record, age());
+    long change = edit.append(record, ageOf(record.collection()));
     edit.reach(record.sources());
     receipts.put(record.collection(), record.write(), change);
     long rows = 0;
@@ -478,6 +500,17 @@ public final class Catalog {
   /** The upload epochs that have really passed. */
   public long age() {
     return uploadEpoch - skippedEpochs;
+  }
+
+  /**
+   * The time by which a collection and its drafts date their revisions. One that was restored from
+   * another cluster, or another day, keeps its own. By this catalog's, its deleted rows' revisions
+   * could all expire at once, and a replayed feed would bring those rows back ({@code
+   * SavedCollectionTest}).
+   */
+  public long ageOf(String name) {
+    CollectionState owner = collections.get(DraftName.owner(name));
+    return age() + (owner == null ? 0 : owner.ageOffset());
   }
 
   /** Files of upload epochs below this one can never be committed. */

@@ -46,6 +46,12 @@ public sealed interface CatalogRecord {
   /** The catalog gives the collection its id. */
   record Created(CollectionSpec spec) implements CatalogRecord {}
 
+  /** Takes or renews the {@link RestoreLease} on a collection id. */
+  record RestoreLeased(long id) implements CatalogRecord {}
+
+  /** Adds a collection with all its rows, under an id whose lease is held. */
+  record CollectionRestored(CollectionState state) implements CatalogRecord {}
+
   /** Has the numbers of collections that are created from now on start above this one. */
   record FloorRaised(long floor) implements CatalogRecord {}
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What cells share: which there are and, in the first cell's catalog, the home of each name. A name
- * keeps its home after a drop, until the directory is nearly full. A cluster that no cell has
- * joined keeps nothing here.
+ * keeps its home after a drop, until it is wanted in another cell or the directory is nearly full.
+ * A cluster that no cell has joined keeps nothing here.
  */
 public final class CellDirectory {
   /** The directory as an immutable value. */

@@ -40,6 +40,7 @@ final class CollectionEdit {
   private @Nullable Draft draft;
   private Map<String, Long> sources;
   private Tail tail;
+  private long ageOffset;
 
   CollectionEdit(CollectionState state) {
     before = state;
@@ -60,6 +61,7 @@ final class CollectionEdit {
     draft = state.draft();
     sources = state.sources();
     tail = state.tail();
+    ageOffset = state.ageOffset();
   }
 
   CollectionState result() {
@@ -75,7 +77,8 @@ final class CollectionEdit {
         checkpoints,
         draft,
         sources,
-        tail);
+        tail,
+        ageOffset);
   }
 
   /** Searches keep their definition until a version names this one, unless it is {@code atOnce}. */
@@ -95,6 +98,10 @@ final class CollectionEdit {
 
   void placedAt(long revision) {
     placedAt = revision;
+  }
+
+  void ageOffset(long epochs) {
+    ageOffset = epochs;
   }
 
   void orderRewrite() {

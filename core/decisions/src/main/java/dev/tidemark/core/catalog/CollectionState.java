@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpoints oldest first
  * @param draft null unless it is one
  * @param sources the position of each stream, as of the newest saved seal
+ * @param ageOffset see {@link Catalog#ageOf}
  */
 public record CollectionState(
     CollectionSpec spec,
@@ -44,7 +45,8 @@ public record CollectionState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Checkpoint> checkpoints,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Draft draft,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sources,
-    Tail tail) {
+    Tail tail,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageOffset) {
 
   public CollectionState {
     sources = Objects.requireNonNullElse(sources, Map.of());

@@ -40,6 +40,7 @@ public final class FileUse {
       FileName.parse(file)
           .filter(name -> name.collectionId() <= catalog.lastCollectionId())
           .filter(name -> name.uploadEpoch() >= knownSince)
+          .filter(name -> RestoreLease.of(catalog, name.collectionId()) != RestoreLease.HELD)
           .filter(
               name ->
                   name.uploadEpoch() < catalog.uploadFloor()

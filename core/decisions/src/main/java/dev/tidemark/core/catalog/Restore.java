@@ -52,14 +52,16 @@ public final class Restore {
         state.checkpoints(),
         state.draft(),
         state.sources(),
-        state.tail());
+        state.tail(),
+        state.ageOffset());
   }
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
   public static Optional<String> obstacle(CatalogImage live, CatalogImage backup, long base) {
     // The sweep spares files of collections that have never existed, so it spares a restore's.
     if (!isNew(live)) {
-      return Optional.of("the cluster has had collections, and a restore needs a new one");
+      return Optional.of(
+          "the cluster has had collections, and a restore needs a new one. To add one collection to it, give --collection");
     }
     if (base <= Math.max(highest(live), highest(backup))) {
       return Optional.of("this machine's clock is behind that of an earlier restore");
@@ -136,7 +138,7 @@ public final class Restore {
         backup.usage());
   }
 
-  private static CollectionState renumbered(
+  static CollectionState renumbered(
       CollectionState state, long base, long skippedEpochs, Map<String, String> heirs) {
     Version old = state.current();
     List<Long> views = Collections.nCopies(state.spec().shards(), base);
@@ -164,7 +166,8 @@ public final class Restore {
         state.checkpoints().stream().map(each -> each.laterBy(skippedEpochs)).toList(),
         state.draft(),
         state.sources(),
-        state.tail());
+        state.tail(),
+        state.ageOffset());
   }
 
   static long highest(CatalogImage image) {

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.draft.Drafts;
@@ -10,11 +11,13 @@ import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
+import dev.tidemark.core.planner.placement.FirstCopies;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.session.Sessions;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.Adviser;
+import dev.tidemark.core.planner.state.AdviserQueue;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The planner of one term, as its shell sees it: a deterministic state machine with no threads,
@@ -64,6 +68,7 @@ public final class Planner {
   private final Lifecycle lifecycle;
 
   private final Calls calls;
+  private final CollectionRestores restores;
   private final Drafts drafts;
   private final Chores chores;
   private final Tails tails;
@@ -98,6 +103,10 @@ public final class Planner {
     tails = new Tails(state, runtimes, sessions);
     drafts = new Drafts(state, runtimes, statuses, jobs, tails, lifecycle::drop);
     tailReads = new TailReads(state, tails);
+    var membership = new Membership(state, ledgers);
+    var firstCopies = new FirstCopies(state, ledgers, allocator, new AdviserQueue(io));
+    restores =
+        new CollectionRestores(state, runtimes, membership, drafts.checkpoints(), firstCopies);
     calls =
         new Calls(
             state,
@@ -106,7 +115,7 @@ public final class Planner {
             statuses,
             listings,
             drafts,
-            new Membership(state, ledgers),
+            membership,
             jobs.held(),
             new Appends(state, tails, drafts, jobs),
             tailReads);
@@ -136,6 +145,20 @@ public final class Planner {
 
   public <R> void call(Call<R> call, Responder<R> responder) {
     calls.handle(call, responder);
+  }
+
+  /**
+   * Takes a step of restoring one collection.
+   *
+   * @param home where its name is bound, for a commit in a cluster with cells
+   * @param base the {@link Restore#base} of this moment
+   */
+  public void restore(
+      RestoreStep step,
+      Call.@Nullable Home home,
+      long base,
+      Responder<RestoreStep.Progress> responder) {
+    restores.handle(step, home, base, responder);
   }
 
   /** A majority has answered the oldest round of heartbeats. */

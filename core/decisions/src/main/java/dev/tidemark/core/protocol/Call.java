@@ -743,7 +743,8 @@ public sealed interface Call<R> {
   record LookUp(String collection) implements OnName {}
 
   /**
-   * Gives a name a home, unless it has one.
+   * Gives a name a home, unless it has one. A name that no collection has moves to the cell that is
+   * wanted, and the call is refused with BEHIND until its old cell has agreed.
    *
    * @param cell the home that is wanted, or null for the cell with most room
    * @param bytes how large all its copies are expected to grow

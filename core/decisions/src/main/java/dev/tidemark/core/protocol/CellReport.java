@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param usedBytes how much of that its collections take or are expected to
  * @param floor above every number of the collections that it has dropped
  * @param names all its collections, if the first cell has asked for them
+ * @param tokenRevision that of its latest write token
  */
 public record CellReport(
     Cells.Member cell,
@@ -24,7 +25,8 @@ public record CellReport(
     long budgetBytes,
     long usedBytes,
     long floor,
-    @Nullable List<String> names) {
+    @Nullable List<String> names,
+    long tokenRevision) {
 
   public static final long PERIOD_MS = 1_000;
 
@@ -37,17 +39,40 @@ public record CellReport(
    */
   public record Following(long group, List<Long> beside, boolean isLeftRunning) {}
 
+  /** Above every number of the names that it has dropped, and every token for a call to them. */
+  public long floorOfFreedNames() {
+    return Math.max(floor, tokenRevision);
+  }
+
   /** With where its coordinators are, which a planner does not know. */
   public CellReport from(Coordinators coordinators) {
     var located = new Cells.Member(cell.id(), cell.gateways(), cell.awaited(), coordinators);
     return new CellReport(
-        located, revision, following, known, forgotten, budgetBytes, usedBytes, floor, names);
+        located,
+        revision,
+        following,
+        known,
+        forgotten,
+        budgetBytes,
+        usedBytes,
+        floor,
+        names,
+        tokenRevision);
   }
 
   /** With the news that the first cell which it follows is not the one asked, and runs. */
   public CellReport leavingItsFirstRunning() {
     var left = new Following(following.group(), following.beside(), true);
     return new CellReport(
-        cell, revision, left, known, forgotten, budgetBytes, usedBytes, floor, names);
+        cell,
+        revision,
+        left,
+        known,
+        forgotten,
+        budgetBytes,
+        usedBytes,
+        floor,
+        names,
+        tokenRevision);
   }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
@@ -47,6 +48,12 @@ public final class RemoteCatalog implements LiveCatalog {
   public static final Method<Call.HoldFiles, Boolean> HOLD =
       Method.of(25, Call.HoldFiles.class, Boolean.class);
 
+  public static final Method<RestoreStep, RestoreStep.Progress> STEP =
+      Method.of(90, RestoreStep.class, RestoreStep.Progress.class);
+
+  /** Takes the parts of a packed {@link RestoreStep} that holds a collection. */
+  public static final Method<Part, Boolean> LARGE_STEP = Method.of(91, Part.class, Boolean.class);
+
   /** Where a part begins. Its caller draws a number for each transfer. */
   public record Place(long transfer, long offset) {}
 
@@ -58,7 +65,7 @@ public final class RemoteCatalog implements LiveCatalog {
   public record Import(CatalogImage backup, long base, Source source) {}
 
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final Wire wire;
@@ -130,17 +137,27 @@ public final class RemoteCatalog implements LiveCatalog {
   @Override
   public void restore(CatalogImage backup, long base, Source source) {
     byte[] packed = Format.pack(new Import(backup, base, source));
-    patiently(() -> upload(leader(), packed));
+    patiently(() -> upload(leader(), IMPORT, packed));
   }
 
-  private boolean upload(MemberStatus leader, byte[] packed) {
+  RestoreStep.Progress take(RestoreStep step) {
+    return patiently(() -> ask(leader(), STEP, step));
+  }
+
+  /** Takes a step that may be too large for a frame. */
+  void upload(RestoreStep step, Duration patience) {
+    byte[] packed = Format.pack(step);
+    patiently(patience, () -> upload(leader(), LARGE_STEP, packed));
+  }
+
+  private boolean upload(MemberStatus leader, Method<Part, Boolean> method, byte[] packed) {
     long transfer = ThreadLocalRandom.current().nextLong();
     boolean taken = false;
     for (int offset = 0; !taken; offset += PART_BYTES) {
       int end = Math.min(packed.length, offset + PART_BYTES);
       byte[] bytes = Arrays.copyOfRange(packed, offset, end);
       taken =
-          ask(leader, IMPORT, new Part(new Place(transfer, offset), bytes, end == packed.length));
+          ask(leader, method, new Part(new Place(transfer, offset), bytes, end == packed.length));
     }
     return taken;
   }
@@ -151,12 +168,16 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   private <T> T patiently(Supplier<T> attempt) {
-    long deadlineMs = wire.nowMs() + PATIENCE.toMillis();
+    return patiently(PATIENCE, attempt);
+  }
+
+  private <T> T patiently(Duration patience, Supplier<T> attempt) {
+    long deadlineMs = wire.nowMs() + patience.toMillis();
     while (true) {
       try {
         return attempt.get();
       } catch (TidemarkException e) {
-        if (!e.code().retryable() || wire.nowMs() > deadlineMs) {
+        if (!e.code().retryable() || e.code() == ErrorCode.NO_ROOM || wire.nowMs() > deadlineMs) {
           throw e;
         }
         LockSupport.parkNanos(RETRY.toNanos());

@@ -230,8 +230,8 @@ public final class CellHeartbeat implements AutoCloseable {
   }
 
   /** Has the first cell agree to a restore into this one, or throws. It blocks. */
-  public void reserve(Call.Reserve call) {
-    Supplier<Cells> ask =
+  public <R> R askFirstCell(Call<R> call) {
+    Supplier<R> ask =
         () -> {
           if (first == null) {
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "no line to it is open yet");
@@ -239,7 +239,7 @@ public final class CellHeartbeat implements AutoCloseable {
           return first.call(call, JOIN_TIMEOUT_MS);
         };
     try {
-      Failures.await(CompletableFuture.supplyAsync(ask, thread));
+      return Failures.await(CompletableFuture.supplyAsync(ask, thread));
     } catch (TidemarkException e) {
       throw new TidemarkException(
           e.code(), "the first cell has not agreed to this restore: " + e.getMessage(), e);

@@ -2,7 +2,6 @@ package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -68,14 +67,14 @@ final class FirstCell implements AutoCloseable {
     return Map.entry(parts[0], Long.parseUnsignedLong(parts[1], 16));
   }
 
-  Cells call(Call.OnCells call, long timeoutMs) {
+  <R> R call(Call<R> call, long timeoutMs) {
     if (link.isAmongStrangers()) {
       // The first cell has been made anew at the same addresses, as for a restore.
       hangUp();
       wire = new Wire(id, 1, options);
       link = new CoordinatorLink(wire, addresses, _ -> {}, served);
     }
-    CompletableFuture<Cells> answer = link.call(call, timeoutMs);
+    CompletableFuture<R> answer = link.call(call, timeoutMs);
     answer.handle((_, _) -> true).join();
     if (isReplaced.test(wire.cluster())) {
       throw new TidemarkException(

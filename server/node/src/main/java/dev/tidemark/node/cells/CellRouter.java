@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.ErrorCode;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CellRouter implements HttpService {
   private static final String FIRST = CellId.FIRST.name();
+
+  /** A name moves within two of its old cell's reports, if that cell is up. */
+  private static final long NAME_MOVE_MS = 20 * CellReport.PERIOD_MS;
+
+  private static final long NAME_RETRY_MS = 200;
 
   private final HttpService local;
   private final CoordinatorLink link;
@@ -207,12 +214,25 @@ public final class CellRouter implements HttpService {
               failure ->
                   link.cells() == null ? failedFuture(failure) : create(create, cell, arrival));
     }
+    return createAtHome(create, cell, arrival, wire.nowMs() + NAME_MOVE_MS);
+  }
+
+  /** Waits while the name moves between cells, and asks again if that has voided its home. */
+  private CompletableFuture<CollectionStatus> createAtHome(
+      Call.Create create, @Nullable String cell, Arrival arrival, long deadlineMs) {
     String name = create.spec().name();
     var bind = new Call.Bind(name, cell, create.expectedBytes() * create.spec().copies());
     return naming(FIRST, ask(Home.in(FIRST), bind))
         .thenCompose(
             home ->
-                naming(home.cell(), changeIn(homes.bound(name, home), create.at(home), arrival)));
+                naming(home.cell(), changeIn(homes.bound(name, home), create.at(home), arrival)))
+        .exceptionallyCompose(
+            failure ->
+                Failures.refusal(failure).code() == ErrorCode.BEHIND && wire.nowMs() < deadlineMs
+                    ? new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, NAME_RETRY_MS, TimeUnit.MILLISECONDS)
+                        .thenCompose(_ -> createAtHome(create, cell, arrival, deadlineMs))
+                    : failedFuture(failure));
   }
 
   private <R> CompletableFuture<R> ask(Home home, Call<R> call) {

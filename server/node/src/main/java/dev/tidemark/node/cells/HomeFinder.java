@@ -65,11 +65,13 @@ final class HomeFinder {
     String collection = DraftName.owner(name);
     forgetAllIfFull();
     Heard known = homes.get(collection);
-    if (known != null && cells.find(known.home().cell()).isPresent()) {
+    if (known != null
+        && known.revision() >= cells.homesFrom()
+        && cells.find(known.home().cell()).isPresent()) {
       return CompletableFuture.completedFuture(known.under(cells));
     }
     if (known != null) {
-      homes.remove(collection, known); // Its cell has been forgotten.
+      homes.remove(collection, known); // Its cell has been forgotten, or names have moved.
     }
     return own.holders(collection).isEmpty()
         ? askAround(cells, collection)
@@ -128,7 +130,7 @@ final class HomeFinder {
     forgetAllIfFull();
     homes.merge(
         DraftName.owner(collection),
-        new Heard(Home.in(home.cell()), 0),
+        new Heard(Home.in(home.cell()), home.revision()),
         (old, now) -> old.home().cell().equals(home.cell()) ? old : now);
     return Home.in(home.cell());
   }

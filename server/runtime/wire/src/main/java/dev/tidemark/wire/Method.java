@@ -3,7 +3,8 @@ package dev.tidemark.wire;
 /**
  * A request with a reply.
  *
- * @param id names it in frames. Coordinators use 1 to 19, workers 20 to 39, query nodes 40 to 79.
+ * @param id names it in frames. Coordinators use 1 to 19 and 80 on, workers 20 to 39, query nodes
+ *     40 to 79.
  * @param watched whether the caller keeps in touch with a request that it has sent: see {@link
  *     Requester}
  */

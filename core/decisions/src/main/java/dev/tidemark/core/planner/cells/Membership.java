@@ -77,7 +77,8 @@ public final class Membership {
         planner.nodes().stream().mapToLong(node -> ledgers.of(node).total().planned()).sum()
             + planner.catalog().collections().size() * COLLECTION_BYTES,
         planner.catalog().floor(),
-        withNames ? names() : null);
+        withNames ? names() : null,
+        planner.catalog().token().revision());
   }
 
   List<String> names() {
@@ -116,13 +117,29 @@ public final class Membership {
       requireToBe(home.cell());
       if (home.revision() < cells().homesFrom()) {
         throw new TidemarkException(
-            ErrorCode.UNAVAILABLE, "unused names were freed while this create was on its way");
+            ErrorCode.BEHIND, "unused names were freed while this create was on its way");
       }
       raiseFloor(home.floor());
     } else if (planner.catalog().directory().cells().isPresent()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "this cluster has cells, and the node that was asked knows of none");
     }
+  }
+
+  /** In the first cell: has each cell that hears of it refuse the homes given so far. */
+  void voidHomes() {
+    Cells cells = cells();
+    long next = cells.revision() + 1;
+    planner.record(
+        new CatalogRecord.CellsSet(
+            new Cells(
+                cells.self(),
+                next,
+                cells.all(),
+                cells.forgotten(),
+                cells.clashes(),
+                next,
+                cells.lineage())));
   }
 
   void raiseFloor(long floor) {

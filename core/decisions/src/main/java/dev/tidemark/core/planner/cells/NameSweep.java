@@ -39,21 +39,10 @@ final class NameSweep {
       return;
     }
     dueAt = planner.now() + PERIOD_MS;
-    Cells cells = membership.cells();
-    long next = cells.revision() + 1;
-    planner.record(
-        new CatalogRecord.CellsSet(
-            new Cells(
-                cells.self(),
-                next,
-                cells.all(),
-                cells.forgotten(),
-                cells.clashes(),
-                next,
-                cells.lineage())));
+    membership.voidHomes();
     askedFor.clear();
     unswept.clear();
-    cells.all().forEach(cell -> unswept.add(cell.name()));
+    membership.cells().all().forEach(cell -> unswept.add(cell.name()));
     sweep(membership.report(true), membership.names());
   }
 
@@ -77,7 +66,8 @@ final class NameSweep {
     List<String> kept =
         homed.stream().filter(name -> used.contains(name) || askedFor.contains(name)).toList();
     if (kept.size() < homed.size()) {
-      membership.raiseFloor(report.floor()); // A name may be given to another cell next.
+      membership.raiseFloor(
+          report.floorOfFreedNames()); // A name may be given to another cell next.
       planner.record(new CatalogRecord.Unbound(cell));
       planner.record(new CatalogRecord.Bound(cell, kept));
     }

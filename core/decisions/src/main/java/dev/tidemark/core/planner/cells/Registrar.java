@@ -47,6 +47,7 @@ public final class Registrar {
   private final Membership membership;
   private final CellDirectory directory;
   private final NameSweep sweep;
+  private final NameMoves moves;
   private final Map<String, Room> rooms = new LinkedHashMap<>();
 
   /** The revision of the list that each cell last reported. */
@@ -59,6 +60,7 @@ public final class Registrar {
     this.membership = membership;
     this.directory = planner.catalog().directory();
     this.sweep = new NameSweep(planner, membership);
+    this.moves = new NameMoves(planner, membership);
   }
 
   /** Takes in a report. The answer says where {@code own} are, for a cell that may leave them. */
@@ -101,6 +103,9 @@ public final class Registrar {
           report, Breaks.above(Math.max(report.floor(), planner.catalog().floor()), base), clashes);
     }
     settle(report, clashes);
+    if (moves.awaits(report)) {
+      moves.decide(report, namesIn(report), clashes);
+    }
     var members = new LinkedHashMap<String, Cells.Member>();
     cells.all().forEach(member -> members.put(member.name(), member));
     for (CellReport each : List.of(membership.report(false).from(own), report)) {
@@ -454,11 +459,11 @@ public final class Registrar {
           new CatalogRecord.Bound(choose(wanted, call.bytes()), List.of(call.collection())));
     }
     sweep.spare(call.collection());
-    Call.Home home = lookUp(call.collection());
-    if (wanted != null && !wanted.equals(home.cell())) {
-      throw conflict("the name " + call.collection() + " belongs to cell " + home.cell());
+    if (wanted != null && !wanted.equals(lookUp(call.collection()).cell())) {
+      moves.move(call.collection(), wanted, this::requireEveryName);
     }
-    return home;
+    moves.keep(call.collection());
+    return lookUp(call.collection());
   }
 
   /** The emptiest cell that is up, or the wanted one. */

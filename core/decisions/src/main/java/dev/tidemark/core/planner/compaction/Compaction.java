@@ -114,7 +114,7 @@ public final class Compaction {
         .withEdits(
             collection.state().current().hasEdits() || collection.state().tail().all().hasEdits())
         .keepingDeletes(planner.catalog().draftsNeedDeletesOf(collection.state()))
-        .skipping(planner.catalog().skippedEpochs());
+        .skipping(planner.catalog().uploadEpoch() - planner.catalog().ageOf(collection.name()));
   }
 
   /** A segment must fit the slot of each of its nodes, and the heap of any worker. */

@@ -58,10 +58,19 @@ final class CheckpointLedger {
   }
 
   private long lack(CollectionState state, long charge) {
-    long own = book(state);
+    return lack(book(state), charge, catalog.collections().size());
+  }
+
+  private long lack(long own, long charge, int collections) {
     long others = total - own;
-    long share = Math.min(budget / 2 / catalog.collections().size(), budget - others);
+    long share = Math.min(budget / 2 / collections, budget - others);
     return Math.max(0, charge - Math.max(own, Math.max(share, budget / 2 - others)));
+  }
+
+  /** The bytes that are missing for the checkpoints of a collection that is to be added, or 0. */
+  long lackOfNew(CollectionState state) {
+    forgetDropped();
+    return lack(0, weigh(state, state.checkpoints()).bytes(), catalog.collections().size() + 1);
   }
 
   /** Brings a collection's account up to date, and returns it. */

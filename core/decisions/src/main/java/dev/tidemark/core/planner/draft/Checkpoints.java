@@ -148,6 +148,22 @@ public final class Checkpoints {
     }
   }
 
+  public void requireRoomToRestore(CollectionState state) {
+    long lack = ledger.lackOfNew(state);
+    if (lack > 0) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "the coordinators lack %d bytes for the collection's checkpoints. Restore it --without-checkpoints, or give every coordinator a larger heap"
+              .formatted(lack));
+    }
+  }
+
+  /** Takes in a collection that has come with its checkpoints. */
+  public void restored(CollectionState state) {
+    ledger.book(state);
+    spill();
+  }
+
   /** To be called as each upload epoch begins. */
   public void expire() {
     ledger.forgetDropped();

@@ -120,6 +120,16 @@ public final class Allocator {
     return true;
   }
 
+  Briefing briefingOfNodes() {
+    return new Briefing(
+        planner.now(), planner.nodes().stream().map(this::view).toList(), List.of(), List.of());
+  }
+
+  void place(CollectionRuntime runtime, List<Copy> copies) {
+    handover.begin(runtime, copies);
+    hurry(runtime);
+  }
+
   private Briefing.NodeView view(NodeState node) {
     Ledger ledger = ledgers.of(node);
     return new Briefing.NodeView(

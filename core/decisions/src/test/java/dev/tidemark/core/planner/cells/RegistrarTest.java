@@ -287,8 +287,72 @@ class RegistrarTest {
     first.forget("east", BASE);
     Group restored = Group.cell("east", 8).join(first).restore(east.image(), first, 2 * BASE);
 
+    assertThat(refusal(() -> first.bind("shop", "first"))).isEqualTo(ErrorCode.BEHIND);
+    assertThat(restored.join(first).join(first).serves("shop")).isTrue();
     assertThat(refusal(() -> first.bind("shop", "first"))).isEqualTo(ErrorCode.CONFLICT);
-    assertThat(restored.join(first).serves("shop")).isTrue();
+  }
+
+  @Test
+  void aDroppedNameMovesToAnotherCellAndBackWithRisingNumbersAndTokens() {
+    long version = east.join(first).create("shop", first.bind("shop", "east"));
+    IntStream.range(0, 9).forEach(_ -> east.cell.record(CatalogRecord.Called.NEXT_REVISION));
+    east.drop("shop");
+    assertThat(refusal(() -> first.bind("shop", "first"))).isEqualTo(ErrorCode.BEHIND);
+    east.join(first).join(first);
+
+    long moved = first.create("shop", first.bind("shop", "first"));
+    assertThat(moved).isGreaterThan(version).isGreaterThan(east.cell.catalog().token().revision());
+    assertThat(refusal(() -> first.bind("shop", "east"))).isEqualTo(ErrorCode.CONFLICT);
+    first.drop("shop");
+    assertThat(east.create("shop", first.bind("shop", "east"))).isGreaterThan(moved);
+  }
+
+  /** Creates are delayed at random, and each is let through if its cell takes its home. */
+  @Test
+  void aNameThatMovesIsNeverInTwoCells() {
+    var random = new SplittableRandom(1);
+    var cells =
+        new TreeMap<>(
+            Map.of(
+                "east",
+                east.join(first),
+                "west",
+                Group.cell("west", 8).join(first),
+                "first",
+                first));
+    var creates = new ArrayList<Call.Home>();
+    var holders = new ArrayList<>(List.of(""));
+    for (int step = 0; step < 20_000; step++) {
+      String name = List.copyOf(cells.keySet()).get(random.nextInt(3));
+      Group cell = cells.get(name);
+      Group directory = cells.get("first");
+      int action = random.nextInt(40);
+      try {
+        if (action < 8) {
+          creates.add(directory.bind("shop", name));
+        } else if (action < 14 && !creates.isEmpty()) {
+          Call.Home home = creates.remove(random.nextInt(creates.size()));
+          cells.get(home.cell()).create("shop", home);
+        } else if (action < 22 && cell.serves("shop")) {
+          cell.drop("shop");
+        } else if (action == 22) {
+          cells.put("first", new Group(directory.image(), 1 << 30, first.coordinators));
+        } else if (!name.equals("first")) {
+          cell.join(directory);
+        }
+      } catch (TidemarkException refusal) {
+        assertThat(refusal.code()).isIn(ErrorCode.BEHIND, ErrorCode.CONFLICT);
+      }
+      for (String holder : cells.keySet()) {
+        if (cells.get(holder).membership.names().contains("shop")) {
+          assertThat(directory.registrar.lookUp("shop").cell())
+              .as("step %d", step)
+              .isEqualTo(holder);
+          holders.addAll(holders.getLast().equals(holder) ? List.of() : List.of(holder));
+        }
+      }
+    }
+    assertThat(holders).hasSizeGreaterThan(100);
   }
 
   @Test
@@ -536,7 +600,7 @@ class RegistrarTest {
 
     east.join(first).join(first);
 
-    assertThat(refusal(() -> east.create("late", late))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(refusal(() -> east.create("late", late))).isEqualTo(ErrorCode.BEHIND);
     east.create("c0", askedAgain);
     assertThat(first.cell.catalog().directory().namesIn("east"))
         .containsExactlyInAnyOrder("unheard", "c0");

@@ -1,0 +1,35 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.catalog.RestoreLease;
+import dev.tidemark.core.catalog.SavedCollection;
+
+/** What the restore of one collection asks of the leader, in this order. Each is safe to repeat. */
+public sealed interface RestoreStep {
+  /** The name that the collection is to have. */
+  String collection();
+
+  /** Is refused as the {@link Commit} would be now, and changes nothing. */
+  record Check(String collection, SavedCollection saved) implements RestoreStep {}
+
+  /** Takes a {@link RestoreLease} on a new id. */
+  record Begin(String collection) implements RestoreStep {}
+
+  /** Keeps the lease. Once that is used, it only asks for the progress. */
+  record Renew(String collection, long id) implements RestoreStep {}
+
+  /** Adds the collection. {@code saved} has its new name and id, and its files are in the store. */
+  record Commit(SavedCollection saved) implements RestoreStep {
+    @Override
+    public String collection() {
+      return saved.name();
+    }
+  }
+
+  /**
+   * The answer to each step.
+   *
+   * @param uploadEpoch for the names of new files
+   * @param searchable whether every entry serves all its writes
+   */
+  record Progress(long id, long uploadEpoch, boolean searchable) {}
+}

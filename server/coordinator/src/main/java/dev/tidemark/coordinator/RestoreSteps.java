@@ -1,0 +1,41 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.cells.CellFence;
+import dev.tidemark.coordinator.cells.CellHeartbeat;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.planner.RestoreStep;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.wire.Failures;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a collection's restore to the planner, with the time and the first cell's consent. */
+record RestoreSteps(Inbox inbox, CatalogReplica replica, CellFence fence, CellHeartbeat heartbeat) {
+  /** It blocks. */
+  RestoreStep.Progress take(RestoreStep step) {
+    var _ = ask(new Call.Confirm(List.of())); // A cell that may have been replaced refuses this.
+    boolean needsName = step instanceof RestoreStep.Begin || step instanceof RestoreStep.Commit;
+    Call.Home home = needsName ? bind(step.collection()) : null;
+    long base = Restore.base(System.currentTimeMillis());
+    return Failures.await(
+        inbox.<RestoreStep.Progress>ask((planner, to) -> planner.restore(step, home, base, to)));
+  }
+
+  private Call.@Nullable Home bind(String name) {
+    Cells cells = replica.cells().orElse(null);
+    if (cells == null) {
+      return null;
+    }
+    CellId self = cells.self();
+    // A first cell that nobody has joined is not on its own list.
+    boolean alone = self.isFirst() && cells.all().isEmpty();
+    var bind = new Call.Bind(name, alone ? null : self.name(), 0);
+    return self.isFirst() ? ask(bind) : heartbeat.askFirstCell(bind);
+  }
+
+  private <R> R ask(Call<R> call) {
+    return Failures.await(fence.guard(call, () -> inbox.call(call)));
+  }
+}

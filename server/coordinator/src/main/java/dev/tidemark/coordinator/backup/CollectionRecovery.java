@@ -1,0 +1,128 @@
+package dev.tidemark.coordinator.backup;
+
+import dev.tidemark.core.catalog.RestoreLease;
+import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.planner.RestoreStep;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.LostObjectException;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreId;
+import dev.tidemark.wire.Periodic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * Restores one collection into a running cluster, by the {@link RestoreStep}s. It changes nothing
+ * until it has read every object that it needs. If it fails or is killed after that, its {@link
+ * RestoreLease} lapses, and the sweep deletes what it had copied.
+ *
+ * @param progress is told, from many threads, the size of each object that is copied
+ */
+public record CollectionRecovery(
+    RemoteCatalog catalog, ObjectStore store, RestoreSource source, LongConsumer progress) {
+  private static final long RENEWAL_MS = 5_000;
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** Hours of copying should not be lost to coordinators that are restarting. */
+  private static final Duration COMMIT_PATIENCE = Duration.ofMinutes(2);
+
+  /** Returns the collection's new id, once the catalog has it. */
+  public long restore(SavedCollection saved, String name) throws IOException {
+    long mark = catalog.image().provenance().store();
+    Recovery.requireOwn(catalog, store, new StoreId(catalog.coordinators().group(), mark));
+    catalog.upload(new RestoreStep.Check(name, saved), RemoteCatalog.PATIENCE);
+    Collection<List<StoredObject>> files =
+        saved.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
+    source.requireUndamaged(Transfers.run(files, this::isWhole));
+
+    RestoreStep.Progress lease = catalog.take(new RestoreStep.Begin(name));
+    var names = new HashMap<String, String>();
+    String run = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    SavedCollection renamed =
+        saved.as(
+            name,
+            lease.id(),
+            old ->
+                names.computeIfAbsent(
+                    old,
+                    _ ->
+                        new FileName(lease.id(), lease.uploadEpoch(), run + "r" + names.size())
+                            .toString()));
+    try (var renewals = Executors.newSingleThreadScheduledExecutor()) {
+      Runnable renew = () -> isSearchable(name, lease.id());
+      var _ = Periodic.schedule(renewals, renew, RENEWAL_MS, RENEWAL_MS, TimeUnit.MILLISECONDS);
+      source.requireUndamaged(Transfers.run(files, objects -> copy(objects, names)));
+    }
+    commit(renamed);
+    return lease.id();
+  }
+
+  private boolean isWhole(List<StoredObject> objects) throws IOException {
+    for (StoredObject object : objects) {
+      if (!source.holds(object)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean copy(List<StoredObject> objects, Map<String, String> names) throws IOException {
+    try {
+      source.copyFile(objects, store, Objects.requireNonNull(names.get(objects.getFirst().file())));
+    } catch (LostObjectException _) {
+      return false;
+    }
+    objects.forEach(object -> progress.accept(object.length()));
+    return true;
+  }
+
+  private void commit(SavedCollection renamed) {
+    try {
+      catalog.upload(new RestoreStep.Commit(renamed), COMMIT_PATIENCE);
+    } catch (TidemarkException e) {
+      if (!e.code().leavesDoubt()) {
+        throw e;
+      }
+      throw new TidemarkException(
+          e.code(),
+          "%s. The restore may have taken effect: run it again unless 'tidemark status' lists %s"
+              .formatted(e.getMessage(), renamed.name()),
+          e);
+    }
+  }
+
+  /** Waits for the nodes to load a restored collection, and says whether they have. */
+  public boolean awaitSearchable(String name, long id, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!isSearchable(name, id)) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    return true;
+  }
+
+  /** Asking renews the lease. If that has lapsed, the commit says so. */
+  private boolean isSearchable(String name, long id) {
+    try {
+      return catalog.take(new RestoreStep.Renew(name, id)).searchable();
+    } catch (TidemarkException _) {
+      return false;
+    }
+  }
+}
