@@ -60,6 +60,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Stopping one request, and a drop under a stream of writes](stopping-one-request.md): why a hang-up does not fence the whole call.
 - [When two cells have one name](two-cells-one-name.md): refuse before a restore, and let the operator choose after one.
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
+- [Backups in a bucket, and restoring one collection](restoring-one-collection.md): numbered manifests in place of a lock, a lease on an id, and a clock for each collection.
 - [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
 - [Feature levels, and how a change is gated](feature-levels.md): two releases side by side.
 - [Handing the lead over](handing-over.md): a leader that stops or is killed costs no election timeout.

@@ -30,11 +30,15 @@ abstract class BackupCommands implements Callable<Integer> {
       name = "backup",
       description = "Copy the catalog and its objects to a directory or a bucket.")
   static final class Take extends BackupCommands {
+    @Option(names = "--collection", paramLabel = "NAME", description = "Back up only this one.")
+    @Nullable String collection;
+
     @Override
     Manifest transfer(
         LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
-      return Backup.take(catalog, objects, backup, System.currentTimeMillis(), progress);
+      return Backup.take(
+          catalog, objects, backup, collection, System.currentTimeMillis(), progress);
     }
 
     @Override

@@ -272,6 +272,24 @@ class BackupTest {
   }
 
   @Test
+  void aBackupOfOneCollectionNeverPassesForOneOfAllAndOutlivesItsDrop() throws IOException {
+    var one = BackupLocation.of(dir.resolve("one"));
+    assertThat(Backup.take(shop, shop.store, one, "quiet", NOON, _ -> {}).objects()).hasSize(4);
+    take(shop);
+    Shop fresh = cluster("new");
+
+    assertThatThrownBy(
+            () -> Backup.take(shop, shop.store, BackupLocation.of(backup), "quiet", NOON, _ -> {}))
+        .hasMessageContaining("would erase");
+    assertThatThrownBy(() -> Recovery.restore(fresh, fresh.store, one, false, () -> NOON, _ -> {}))
+        .hasMessageContaining("--collection quiet");
+    shop.apply(new CatalogRecord.Dropped("quiet"));
+    assertThatThrownBy(() -> Backup.take(shop, shop.store, one, "quiet", NOON, _ -> {}))
+        .hasMessageContaining("no collection quiet");
+    assertThat(one.manifest().objects()).hasSize(4);
+  }
+
+  @Test
   void aLostObjectFailsTheBackupAndLeavesTheLastOneWhole() throws IOException {
     take(shop);
     shop.compact("busy");

@@ -88,7 +88,13 @@ final class Renaming {
   }
 
   private Transfer of(Transfer old) {
-    return new Transfer(old.kind(), of(old.spec()), old.shards(), old.placedShards(), old.after());
+    return new Transfer(
+        old.kind(),
+        of(old.spec()),
+        old.shards(),
+        old.placedShards(),
+        old.after(),
+        old.withdrawable());
   }
 
   private Alteration of(Alteration old) {

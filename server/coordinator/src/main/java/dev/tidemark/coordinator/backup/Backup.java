@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Receipts;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a running cluster's catalog and objects to a {@link BackupLocation}, holding nothing up.
@@ -42,6 +44,7 @@ public final class Backup {
 
   private final ObjectStore store;
   private final BackupUpdate update;
+  private final @Nullable String only;
   private final LongConsumer progress;
 
   /** Each collection whose objects are all held, with its drafts, by its id. */
@@ -50,7 +53,9 @@ public final class Backup {
   /** The keys of the calls about those that they reflect. */
   private final Set<Long> calls = new HashSet<>();
 
-  private Backup(ObjectStore store, BackupUpdate update, LongConsumer progress) {
+  private Backup(
+      ObjectStore store, BackupUpdate update, @Nullable String only, LongConsumer progress) {
+    this.only = only;
     this.store = store;
     this.update = update;
     this.progress = progress;
@@ -68,8 +73,26 @@ public final class Backup {
       long unixTimeMs,
       LongConsumer progress)
       throws IOException {
+    return take(catalog, store, to, null, unixTimeMs, progress);
+  }
+
+  /** The same, of {@code only} one collection unless that is null. */
+  public static Manifest take(
+      LiveCatalog catalog,
+      ObjectStore store,
+      BackupLocation to,
+      @Nullable String only,
+      long unixTimeMs,
+      LongConsumer progress)
+      throws IOException {
     try (var _ = BackupUpdate.lock(to)) {
       var update = new BackupUpdate(to);
+      if (update.previous().filter(it -> !Objects.equals(it.only(), only)).isPresent()) {
+        throw new TidemarkException(
+            ErrorCode.CONFLICT,
+            to.volume()
+                + " holds a backup of other collections, which this would erase. Back up to another location");
+      }
       Coordinators coordinators = catalog.coordinators();
       long cluster = coordinators.group();
       CatalogImage first = catalog.image();
@@ -79,8 +102,9 @@ public final class Backup {
             to.volume()
                 + " holds the backup of another cluster, or one with changes that this cluster has lost, which this would erase. Back up to another location");
       }
-      CatalogImage copied = new Backup(store, update, progress).copy(catalog, first);
-      var manifest = new Manifest(copied, unixTimeMs, cluster, coordinators.addresses());
+      CatalogImage copied = new Backup(store, update, only, progress).copy(catalog, first);
+      var manifest =
+          new Manifest(copied, unixTimeMs, cluster, coordinators.addresses(), Map.of(), only);
       update.commit(manifest);
       return manifest;
     }
@@ -136,8 +160,13 @@ public final class Backup {
   }
 
   /** Each collection, and then its drafts. One from an older image would lack followed writes. */
-  private static Collection<List<CollectionState>> families(CatalogImage image) {
+  private Collection<List<CollectionState>> families(CatalogImage image) {
+    if (only != null && !CellDirectory.namesOf(image).contains(only)) {
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND, "there is no collection " + only + " at these coordinators");
+    }
     return image.collections().stream()
+        .filter(state -> only == null || DraftName.owner(state.spec().name()).equals(only))
         .map(Restore::essence)
         .collect(
             Collectors.groupingBy(

@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * @param cluster of which it was taken. Format 1 does not say.
  * @param addresses of that cluster's coordinators. Formats 1 to 3 have none.
  * @param tags the {@link Volume.Listed#tag} that each file had when it was known to be sound
+ * @param only the one collection that it is of, or null if it is of all
  */
 public record Manifest(
     CatalogImage catalog,
     long takenAtMs,
     @Nullable Long cluster,
     List<String> addresses,
-    Map<String, String> tags) {
+    Map<String, String> tags,
+    @Nullable String only) {
   public Manifest {
     addresses = Objects.requireNonNullElse(addresses, List.of());
     tags = Objects.requireNonNullElse(tags, Map.of());
@@ -37,11 +39,11 @@ public record Manifest(
 
   public Manifest(
       CatalogImage catalog, long takenAtMs, @Nullable Long cluster, List<String> addresses) {
-    this(catalog, takenAtMs, cluster, addresses, Map.of());
+    this(catalog, takenAtMs, cluster, addresses, Map.of(), null);
   }
 
   Manifest with(Map<String, String> fileTags) {
-    return new Manifest(catalog, takenAtMs, cluster, addresses, fileTags);
+    return new Manifest(catalog, takenAtMs, cluster, addresses, fileTags, only);
   }
 
   Coordinators coordinators() {

@@ -49,6 +49,11 @@ public final class Recovery {
       LongConsumer progress)
       throws IOException {
     Manifest manifest = from.manifest();
+    if (manifest.only() != null) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "this is the backup of one collection. Restore it with --collection " + manifest.only());
+    }
     if (unixTimeMs.getAsLong() < manifest.takenAtMs()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "this machine's clock is behind the time of the backup");
