@@ -13,12 +13,14 @@ import java.util.Map;
  * Spares a restart from reading a whole partition again. It says that a collection which has
  * reached its position here needs no record below {@code offset}. That stays true whatever happens
  * later, so an old bookmark is as safe as a new one, or as none.
+ *
+ * @param firsts the offset of each collection's first record
  */
-record Bookmark(long offset, Map<String, Long> positions) {
+record Bookmark(long offset, Map<String, Long> positions, Map<String, Long> firsts) {
   static Bookmark read(Path file) {
     return Files.exists(file)
         ? Json.REPLIES.readValue(file, Bookmark.class)
-        : new Bookmark(0, Map.of());
+        : new Bookmark(0, Map.of(), Map.of());
   }
 
   void write(Path file) {

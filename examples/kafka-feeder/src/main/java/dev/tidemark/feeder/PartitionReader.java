@@ -57,7 +57,7 @@ final class PartitionReader {
     while (true) {
       offset = round(offset);
       if (System.nanoTime() - bookmarked >= BOOKMARK_EVERY.toNanos()) {
-        new Bookmark(offset, writer.positions()).write(bookmarkFile);
+        writer.bookmarkAt(offset).write(bookmarkFile);
         bookmarked = System.nanoTime();
       }
     }
@@ -66,10 +66,14 @@ final class PartitionReader {
   /** Starts at the bookmark, or earlier if a collection has gone back since that was written. */
   private long resume() {
     Bookmark bookmark = Bookmark.read(bookmarkFile);
-    writer.expect(bookmark.positions());
+    writer.expect(bookmark);
     long offset = lowest(bookmark.offset(), bookmark.positions().keySet(), writer::reconcile);
     consumer.assign(List.of(partition));
-    seek(offset);
+    if (bookmark.firsts().isEmpty() && offset == 0) {
+      consumer.seekToBeginning(List.of(partition));
+    } else {
+      consumer.seek(partition, offset);
+    }
     LOG.info("Reading {} from offset {}", partition, offset);
     return offset;
   }
@@ -89,7 +93,7 @@ final class PartitionReader {
     long next =
         lowest(end, byCollection.entrySet(), it -> writer.write(it.getKey(), it.getValue()));
     if (next < end) {
-      seek(next);
+      consumer.seek(partition, next);
     }
     return next;
   }
@@ -103,14 +107,6 @@ final class PartitionReader {
               + bookmarkFile
               + " to go on with those that are left",
           e);
-    }
-  }
-
-  private void seek(long offset) {
-    if (offset == 0) {
-      consumer.seekToBeginning(List.of(partition));
-    } else {
-      consumer.seek(partition, offset);
     }
   }
 

@@ -32,20 +32,25 @@ final class SourceWriter {
   /** Where each collection is believed to be. Any other is believed to be at 0. */
   private final Map<String, Long> positions = new ConcurrentHashMap<>();
 
+  /** Where each collection's records begin. One that goes back to 0 needs them all. */
+  private final Map<String, Long> firsts = new ConcurrentHashMap<>();
+
   SourceWriter(TidemarkClient tidemark, String source) {
     this.tidemark = tidemark;
     this.source = source;
   }
 
-  void expect(Map<String, Long> believed) {
-    positions.putAll(believed);
+  void expect(Bookmark bookmark) {
+    positions.putAll(bookmark.positions());
+    firsts.putAll(bookmark.firsts());
   }
 
-  Map<String, Long> positions() {
-    return Map.copyOf(positions);
+  Bookmark bookmarkAt(long offset) {
+    return new Bookmark(offset, Map.copyOf(positions), Map.copyOf(firsts));
   }
 
   OptionalLong write(String collection, List<ConsumerRecord<String, byte[]>> records) {
+    firsts.putIfAbsent(collection, records.getFirst().offset());
     long after = positionOf(collection);
     var unsaved = records.stream().filter(record -> record.offset() >= after).toList();
     if (unsaved.isEmpty()) {
@@ -95,7 +100,8 @@ final class SourceWriter {
       try {
         long saved = tidemark.admin().status(collection).sources().getOrDefault(source, 0L);
         positions.put(collection, saved);
-        return saved < believed ? OptionalLong.of(saved) : READ_ON;
+        long needed = saved > 0 ? saved : firsts.getOrDefault(collection, 0L);
+        return saved < believed ? OptionalLong.of(needed) : READ_ON;
       } catch (TidemarkException refusal) {
         if (refusal.code() == ErrorCode.NOT_FOUND) {
           return READ_ON;

@@ -31,10 +31,10 @@ public final class Demo implements AutoCloseable {
 
   final TidemarkClient client;
   final Shops shops;
+  final Broker broker;
   private final Path dir;
   private final LocalCluster cluster;
   private final List<String> urls;
-  private final Broker broker;
   private final ScheduledExecutorService changes = Executors.newSingleThreadScheduledExecutor();
   private final List<Process> feeders = new CopyOnWriteArrayList<>();
 

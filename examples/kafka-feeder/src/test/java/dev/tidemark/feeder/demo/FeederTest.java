@@ -11,6 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 class FeederTest {
@@ -57,6 +61,26 @@ class FeederTest {
       demo.startFeeder("a");
       awaitProgress(demo, List.of(ROLLED_BACK), end);
       assertThat(rowsOf(demo, ROLLED_BACK)).isEqualTo(demo.shops.rowsOf(ROLLED_BACK));
+    }
+  }
+
+  @Test
+  void itStopsIfACollectionGoesBackToBeforeItsFirstRecordAndKafkaHasDeletedThat() throws Exception {
+    try (var demo = new Demo(Path.of("../../tidemark"), DIR);
+        Admin kafka = Admin.create(Map.of("bootstrap.servers", demo.broker.address()))) {
+      demo.createShop(ROLLED_BACK);
+      demo.client.admin().checkpoint(ROLLED_BACK, "unfed");
+      Process feeder = demo.startFeeder("a");
+      RecordMetadata first = demo.shops.send(ROLLED_BACK, "{\"id\": \"p1\"}").get();
+      awaitProgress(demo, List.of(ROLLED_BACK), 1);
+      var partition = new TopicPartition(first.topic(), first.partition());
+      kafka.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1))).all().get();
+
+      demo.client.admin().rollback(ROLLED_BACK, "unfed");
+      demo.shops.changePrice(ROLLED_BACK);
+
+      assertThat(feeder.onExit()).succeedsWithin(Duration.ofMinutes(1));
+      assertThat(DIR.resolve("a.log")).content().contains("Kafka no longer has records");
     }
   }
 
