@@ -300,6 +300,7 @@ final class Calls {
     }
     reads.whenFlushed(
         runtime,
+        saved ? runtime.state().counters().change() : runtime.state().tail().length(),
         () -> {
           try {
             CollectionState state = runtime.state();

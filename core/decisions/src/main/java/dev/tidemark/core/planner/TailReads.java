@@ -68,17 +68,22 @@ final class TailReads {
         refuse);
   }
 
-  /** Runs {@code answer} once current's segments have all the writes that are in service now. */
-  void whenFlushed(CollectionRuntime runtime, Runnable answer, Consumer<TidemarkException> refuse) {
-    long length = runtime.state().tail().length();
+  /** Runs {@code answer} once current's segments have the tail's entries up to a change. */
+  void whenFlushed(
+      CollectionRuntime runtime,
+      long through,
+      Runnable answer,
+      Consumer<TidemarkException> refuse) {
     long saved = runtime.state().counters().change();
     BooleanSupplier isReady =
         () -> {
           TailSpan span = runtime.state().current().tail();
-          return span.flushed() >= length && !span.hasEntries() && !awaitsOwnLines(runtime, saved);
+          return span.flushed() >= runtime.state().tail().all().lastThrough(through)
+              && !span.hasEntries()
+              && !awaitsOwnLines(runtime, saved);
         };
     if (!isReady.getAsBoolean()) {
-      runtime.jobs().flushes().want();
+      runtime.jobs().flushes().wantThrough(through);
     }
     await(
         runtime,

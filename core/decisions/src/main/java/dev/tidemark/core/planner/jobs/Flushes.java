@@ -114,7 +114,12 @@ public final class Flushes {
 
   /** Has all that is in service now flushed. */
   public void want() {
-    wanted = collection.state().tail().length();
+    wantThrough(collection.state().tail().length());
+  }
+
+  /** Has the entries up to a change flushed, once they are in service. */
+  public void wantThrough(long change) {
+    wanted = Math.max(wanted, change);
     collection.wakeAtNextTick();
   }
 
@@ -299,7 +304,7 @@ public final class Flushes {
   void started(Job job) {
     if (job instanceof Job.Flush flush && flush.cut() == null) {
       offered = flush.entries();
-      wanted = collection.state().tail().length();
+      wanted = Math.max(wanted, collection.state().tail().length());
       oldestAt = collection.waitingEntries() == 0 ? NONE : collection.now();
     }
   }
