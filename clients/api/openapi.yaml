@@ -452,6 +452,29 @@ paths:
         '200': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/collections/{collection}/residency:
+    parameters:
+      - $ref: '#/components/parameters/collection'
+    put:
+      operationId: set_residency
+      tags: [Collections]
+      summary: Let a collection sleep, or keep it in memory
+      description: >-
+        A change to `memory` gets 503 `no_room` if the collection does not fit beside the others
+        that stay in memory.
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+        - $ref: '#/components/parameters/write_token'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/ResidencyRequest'}
+      responses:
+        '202': {$ref: '#/components/responses/CollectionStatus'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/collections/{collection}/synonyms:
     parameters:
       - $ref: '#/components/parameters/collection'
@@ -1601,6 +1624,9 @@ components:
         cell:
           description: The cell to hold it, if not the one with most room.
           $ref: '#/components/schemas/CellName'
+        residency:
+          description: If left out, `memory` for a new collection, and no change for one that exists.
+          $ref: '#/components/schemas/Residency'
         expected_bytes:
           description: How large one copy is expected to grow, to guide its first placement.
           $ref: '#/components/schemas/Count'
@@ -1671,6 +1697,20 @@ components:
       required: [copies]
       properties:
         copies: {type: integer, minimum: 1, maximum: 16}
+
+    Residency:
+      description: >-
+        An `on_demand` collection sleeps when its memory is wanted, and wakes at the next search. A
+        `memory` one is always loaded.
+      type: string
+      enum: [memory, on_demand]
+
+    ResidencyRequest:
+      type: object
+      additionalProperties: false
+      required: [residency]
+      properties:
+        residency: {$ref: '#/components/schemas/Residency'}
 
     QuotaRequest:
       type: object
@@ -1973,6 +2013,7 @@ components:
         ignored_lines:
           description: The saved lines that had no effect, as far as its copies have counted them.
           type: integer
+        residency: {$ref: '#/components/schemas/Residency'}
         quota_bytes:
           description: The most that writes may bring `bytes` to. Absent if there is no bound.
           $ref: '#/components/schemas/Count'
@@ -2019,6 +2060,7 @@ components:
         ignored_lines:
           description: The saved lines that had no effect, as far as its copies have counted them.
           type: integer
+        residency: {$ref: '#/components/schemas/Residency'}
         quota_bytes:
           description: The most that writes may bring `bytes` to. Absent if there is no bound.
           $ref: '#/components/schemas/Count'
@@ -2117,9 +2159,11 @@ components:
           $ref: '#/components/schemas/Count'
 
     State:
-      description: Settled means that nothing is left to build, load or free.
+      description: >-
+        Settled means that nothing is left to build, load or free. Asleep means the same of an
+        on-demand collection that no node holds, once it has no `waits`.
       type: string
-      enum: [settled, rolling, blocked]
+      enum: [settled, rolling, blocked, asleep]
 
     Wait:
       type: object

@@ -146,6 +146,10 @@ class Tidemark:
         """Bounds the bytes that writes may bring one copy to. None removes the bound."""
         return self.call("PUT", _path(collection, "quota"), {"bytes": size})
 
+    def set_residency(self, collection: str, residency: str) -> Json:
+        """With "on_demand" it sleeps when its memory is wanted. "memory" keeps it loaded."""
+        return self.call("PUT", _path(collection, "residency"), {"residency": residency})
+
     def create_draft(self, collection: str, draft: str, start: str, **more: Any) -> Json:
         """
         Makes a draft that starts `empty` or as `current`. The name in its status, such as

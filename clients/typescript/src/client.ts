@@ -264,6 +264,14 @@ export class Tidemark {
     return this.#call("PUT", pathOf(collection, "quota"), { bytes });
   }
 
+  /** An on-demand collection sleeps when its memory is wanted, and wakes at the next search. */
+  async setResidency(
+    collection: string,
+    residency: Schemas["Residency"],
+  ): Promise<CollectionStatus> {
+    return this.#call("PUT", pathOf(collection, "residency"), { residency });
+  }
+
   /**
    * Makes a draft. The name in its status, such as `shop/nightly`, stands for it wherever a
    * collection is written, searched, watched or dropped.

@@ -37,6 +37,7 @@ export function collectionView(status, doubt) {
       h("h2", {}, status.name),
       doubt ? [badge("warning", "unknown"), quiet(`${doubt}. As last seen:`)] : stateBadge(status),
       quiet(`${status.shards} shards × ${status.copies} · ${size(status)} a copy${outdated}`),
+      ...(status.residency === "on_demand" ? [quiet("on demand")] : []),
     ),
     facts([
       ["Current", `${current.version}, through ${current.through}`, "current"],

@@ -147,6 +147,11 @@ async function drawRows() {
     shown = { search: "", version: 0, at: 0 };
     return show(find("#rows", HTMLElement), []);
   }
+  if (status.state === "asleep" && query.value === "") {
+    shown = { search: "", version: 0, at: 0 };
+    const note = "It is asleep, and a search wakes it.";
+    return show(find("#rows", HTMLElement), rowsView(status, undefined, note));
+  }
   const asked = {
     search: JSON.stringify([status.name, status.id, status.fields, query.value]),
     version: status.current.version,

@@ -14,7 +14,8 @@ export function shardsView(status) {
         `${copy.node}${expand(copy.leads).includes(shard) ? " (leader)" : ""}: ${words(copy.state)}, ${copy.readable > 0 ? `has version ${copy.readable}` : "not readable"}`,
     );
     // A shard is as far along as its best copy.
-    const tone = BEST_FIRST.find((best) => tones.includes(best)) ?? "trouble";
+    const none = status.state === "asleep" ? "asleep" : "trouble";
+    const tone = BEST_FIRST.find((best) => tones.includes(best)) ?? none;
     return h(
       "li",
       { class: tone, title: [`Shard ${shard}`, ...lines].join("\n") },

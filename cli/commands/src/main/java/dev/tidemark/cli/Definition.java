@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Residency;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,8 +37,14 @@ final class Definition {
   @Option(names = "--cell", paramLabel = "NAME", description = "Default: the one with most room.")
   @Nullable String cell;
 
+  @Option(
+      names = "--residency",
+      paramLabel = "RESIDENCY",
+      description = "on_demand lets it sleep while nobody searches it. Default: memory.")
+  @Nullable Residency residency;
+
   CreateRequest with(List<Field> allFields) {
-    return new CreateRequest(shards, copies, allFields, null, 0, cell);
+    return new CreateRequest(shards, copies, allFields, null, 0, cell).withResidency(residency);
   }
 
   /** {@code existing} with each of {@code given} in place of any field of its name, or added. */

@@ -54,6 +54,7 @@ public final class Main {
           IndexCommand.class,
           CopiesCommand.class,
           QuotaCommand.class,
+          ResidencyCommand.class,
           SynonymsCommand.class,
           DraftCommands.Make.class,
           DraftCommands.Publish.class,

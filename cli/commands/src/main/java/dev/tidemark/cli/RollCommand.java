@@ -30,7 +30,8 @@ abstract class RollCommand extends ClientCommand {
   private CollectionStatus awaitSettled(Admin admin) throws InterruptedException {
     try (var _ = new BlockageWatch(admin, collection, output::note)) {
       CollectionStatus status = admin.status(collection);
-      while (status.state() != State.SETTLED) {
+      while (status.state() != State.SETTLED
+          && !(status.state() == State.ASLEEP && status.waits().isEmpty())) {
         Thread.sleep(POLL);
         status = admin.status(collection);
       }

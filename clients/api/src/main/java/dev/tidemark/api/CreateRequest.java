@@ -5,6 +5,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardSet;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param cell the cell to hold it, if not the one with most room
  * @param engine the name of an engine that the nodes run, for a collection with no fields
  * @param settings any JSON value, for that engine
+ * @param residency if left out, memory for a new collection, and no change for one that exists
  */
 public record CreateRequest(
     @Nullable Integer shards,
@@ -37,8 +39,8 @@ public record CreateRequest(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String engine,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonDeserialize(using = OpaqueReader.class)
-        @Nullable Object settings) {
-
+        @Nullable Object settings,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Residency residency) {
   public CreateRequest {
     fields =
         Checks.list(
@@ -74,12 +76,12 @@ public record CreateRequest(
       @Nullable Map<String, IndexRequest> indexes,
       long expectedBytes,
       @Nullable String cell) {
-    this(shards, copies, fields, indexes, expectedBytes, cell, null, null);
+    this(shards, copies, fields, indexes, expectedBytes, cell, null, null, null);
   }
 
   /** A collection of an engine's own files. */
   public static CreateRequest opaque(int shards, int copies, String engine, Object settings) {
-    return new CreateRequest(shards, copies, List.of(), null, 0, null, engine, settings);
+    return new CreateRequest(shards, copies, List.of(), null, 0, null, engine, settings, null);
   }
 
   public static CreateRequest of(int shards, int copies, List<Field> fields) {
@@ -87,12 +89,18 @@ public record CreateRequest(
   }
 
   public CreateRequest withExpectedBytes(long bytes) {
-    return new CreateRequest(shards, copies, fields, indexes, bytes, cell, engine, settings);
+    return new CreateRequest(
+        shards, copies, fields, indexes, bytes, cell, engine, settings, residency);
+  }
+
+  public CreateRequest withResidency(@Nullable Residency wanted) {
+    return new CreateRequest(
+        shards, copies, fields, indexes, expectedBytes, cell, engine, settings, wanted);
   }
 
   public CreateRequest inCell(String name) {
     return new CreateRequest(
-        shards, copies, fields, indexes, expectedBytes, name, engine, settings);
+        shards, copies, fields, indexes, expectedBytes, name, engine, settings, residency);
   }
 
   /** The valid spec, with id 0 and its fields in the order given, or a {@code bad_request}. */
@@ -127,7 +135,8 @@ public record CreateRequest(
                       .settingsFor(fields, field)));
     }
     var spec =
-        new CollectionSpec(Checks.collectionName(name), 0, shardCount, copyCount, fields, wanted);
+        new CollectionSpec(Checks.collectionName(name), 0, shardCount, copyCount, fields, wanted)
+            .withResidency(residency);
     return engine == null || settings == null
         ? spec
         : spec.withEngine(engine).withSettings(settings);

@@ -16,6 +16,7 @@ import dev.tidemark.api.NodeList;
 import dev.tidemark.api.PublishRequest;
 import dev.tidemark.api.PublishResponse;
 import dev.tidemark.api.QuotaRequest;
+import dev.tidemark.api.ResidencyRequest;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.SynonymsRequest;
 import dev.tidemark.api.UsageList;
@@ -25,6 +26,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CheckpointList;
@@ -93,6 +95,11 @@ public final class Admin {
   /** Bounds what writes may bring one copy to. Null removes the bound. */
   public CollectionStatus setQuota(String collection, @Nullable Long bytes) {
     return onCollection("PUT", collection, "/quota", new QuotaRequest(bytes));
+  }
+
+  /** An on-demand collection sleeps when its memory is wanted, and wakes at the next search. */
+  public CollectionStatus setResidency(String collection, Residency residency) {
+    return onCollection("PUT", collection, "/residency", new ResidencyRequest(residency));
   }
 
   /** Replaces all groups of synonyms. They count from a version that soon follows. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param edition the change that last replaced all its rows, by a publish or a rollback, or 0. What
  *     was built or worked out for one edition says nothing of another.
  * @param quotaBytes the most that writes may bring one copy to, or null for no bound
+ * @param residency null if none was ever given, which means memory. A draft has none of its own.
  */
 public record CollectionSpec(
     String name,
@@ -34,7 +35,8 @@ public record CollectionSpec(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object settings,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> synonyms,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long edition,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Residency residency) {
   /** The name under which the built-in engine was released. */
   public static final String BUILT_IN_ENGINE = "lucene";
 
@@ -56,7 +58,8 @@ public record CollectionSpec(
       int copies,
       List<Field> fields,
       Map<String, IndexSettings> indexes) {
-    this(name, id, shards, copies, fields, indexes, null, List.of(), null, List.of(), 0, null);
+    this(
+        name, id, shards, copies, fields, indexes, null, List.of(), null, List.of(), 0, null, null);
   }
 
   public CollectionSpec {
@@ -104,7 +107,8 @@ public record CollectionSpec(
             settings,
             its.synonyms(),
             edition,
-            quotaBytes);
+            quotaBytes,
+            residency);
   }
 
   public ShardSet allShards() {
@@ -129,7 +133,8 @@ public record CollectionSpec(
         settings,
         synonyms,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   public CollectionSpec withCopies(int newCopies) {
@@ -145,13 +150,35 @@ public record CollectionSpec(
         settings,
         synonyms,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   public CollectionSpec withQuota(@Nullable Long bytes) {
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition,
-        bytes);
+        name, id, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition, bytes,
+        residency);
+  }
+
+  public boolean onDemand() {
+    return residency == Residency.ON_DEMAND;
+  }
+
+  public CollectionSpec withResidency(@Nullable Residency wanted) {
+    return new CollectionSpec(
+        name,
+        id,
+        shards,
+        copies,
+        fields,
+        indexes,
+        engine,
+        lost,
+        settings,
+        synonyms,
+        edition,
+        quotaBytes,
+        wanted);
   }
 
   public CollectionSpec withIndex(String field, IndexSettings wanted) {
@@ -169,7 +196,8 @@ public record CollectionSpec(
         settings,
         synonyms,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   /** Refuses more synonyms than a collection may have. */
@@ -196,7 +224,8 @@ public record CollectionSpec(
         settings,
         groups,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   /** Whether its engine searches it better with a {@link Content#isSummary summary}. */
@@ -221,7 +250,8 @@ public record CollectionSpec(
             settings,
             synonyms,
             edition,
-            quotaBytes);
+            quotaBytes,
+            residency);
     return wanted == null ? spec : spec.withIndex(field.name(), wanted);
   }
 
@@ -238,7 +268,8 @@ public record CollectionSpec(
         settings,
         synonyms,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   public CollectionSpec withSettings(Object opaque) {
@@ -254,7 +285,8 @@ public record CollectionSpec(
         opaque,
         synonyms,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   public CollectionSpec withLost(Gap gap) {
@@ -271,7 +303,8 @@ public record CollectionSpec(
         settings,
         synonyms,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   /** Whether a change of this number, if there was one, was saved after a restored backup. */
@@ -300,7 +333,7 @@ public record CollectionSpec(
   /** The same definition for a draft, whose numbers have the same gaps. */
   public CollectionSpec named(String other) {
     return new CollectionSpec(
-        other, 0, shards, copies, fields, indexes, engine, lost, settings, synonyms, 0, null);
+        other, 0, shards, copies, fields, indexes, engine, lost, settings, synonyms, 0, null, null);
   }
 
   /** This collection in an edition whose rows are laid out as {@code other} says. */
@@ -317,7 +350,8 @@ public record CollectionSpec(
         settings,
         synonyms,
         number,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   /** The names of its fields that {@code other} has none of. */

@@ -216,6 +216,11 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   }
 
   @Override
+  public void expectAgain(StoredObject object) {
+    loader.keepCached(object);
+  }
+
+  @Override
   public void delete(StoredObject object) {
     loader.unpin(object);
   }

@@ -272,9 +272,9 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   /** Checks only that the store really holds the objects of a change from outside. */
-  void verifyOpaque(Change change) throws IOException {
+  void verifyStored(List<StoredObject> objects) throws IOException {
     threads.map(
-        change.objects(),
+        objects,
         object -> {
           store.verify(object);
           return object;

@@ -148,7 +148,7 @@ final class ExternalChanges {
     store.requireInUse();
     try {
       if (rules.spec().opaque()) {
-        builder.verifyOpaque(change);
+        builder.verifyStored(change.objects());
       } else {
         verifyRows(rules, change);
       }

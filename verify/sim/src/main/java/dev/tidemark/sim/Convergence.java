@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ final class Convergence {
         continue; // No user can name it, and it has only some of a checkpoint's rows.
       }
       var newest = new Read.Current(null, state.counters().seal(), false);
-      for (String entry : state.placement().entries()) {
+      for (String entry : maySleep(state) ? List.<String>of() : state.placement().entries()) {
         searches.add(new SimSearch(sim, sim.node(entry), state.spec().name(), newest).start());
       }
     }
@@ -69,10 +70,37 @@ final class Convergence {
                 .map(s -> s.entry + " to answer for " + s.collection + ": " + s.refusal)
                 .findFirst()
                 .orElse(null));
+    requireWakes();
     if (hadTails) {
       sim.await(FLUSH_MS, this::unflushed);
       sim.await(FREE_MS, this::unsettled);
     }
+  }
+
+  /** Whatever was acknowledged can be woken, with every saved write. */
+  private void requireWakes() {
+    for (CollectionState state : List.copyOf(sim.log.catalog.collections())) {
+      if (state.spec().onDemand()) {
+        var newest = new Read.Current(null, state.counters().seal(), false);
+        List<SimNode> up = sim.nodes.stream().filter(SimNode::up).toList();
+        var tries = new ArrayList<SimSearch>();
+        sim.await(
+            SERVE_MS,
+            () -> {
+              if (tries.isEmpty() || tries.getLast().refusal != null) {
+                tries.add(
+                    new SimSearch(sim, sim.dice.pick(up), state.spec().name(), newest).start());
+              }
+              return tries.getLast().answer != null
+                  ? null
+                  : state.spec().name() + " to wake: " + tries.getFirst().refusal;
+            });
+      }
+    }
+  }
+
+  private boolean maySleep(CollectionState state) {
+    return sim.state(DraftName.owner(state.spec().name())).spec().onDemand();
   }
 
   /** Only once no tail is left can {@link #holdsOnly} tell a leak from a part of one. */
@@ -99,7 +127,8 @@ final class Convergence {
   /** Only the planner knows of the jobs that are running or still to come. */
   private @Nullable String unsettledByStatus() {
     return sim.call(new Call.ListCollections()).collections().stream()
-        .filter(collection -> collection.state() != State.SETTLED)
+        .filter(
+            collection -> collection.state() != State.SETTLED && collection.state() != State.ASLEEP)
         .map(
             collection ->
                 collection.name() + " to be reported as settled: " + waitsOf(collection.name()))
@@ -208,7 +237,10 @@ final class Convergence {
       }
     }
     long usable = sim.nodes.stream().filter(node -> node.up() && !draining(node.name)).count();
-    long due = Math.min(state.spec().copies(), usable);
+    long due =
+        maySleep(state) && placement.serving().isEmpty()
+            ? 0
+            : Math.min(state.spec().copies(), usable);
     return Arrays.stream(copies).anyMatch(count -> count < due) ? "to have all its copies" : null;
   }
 

@@ -210,6 +210,12 @@ final class History {
   void committed(CatalogRecord record) {
     sim.trace("log", record::toString);
     sim.commands.committed(record);
+    List<Waiting> waited =
+        record instanceof CatalogRecord.Skipped r
+            ? state(r.collection()).waiting().stream()
+                .filter(it -> r.changes().contains(it.number()))
+                .toList()
+            : List.of();
     shadow.replay(record);
     switch (record) {
       case CatalogRecord.TermStarted _ -> sim.tally.terms++;
@@ -220,7 +226,7 @@ final class History {
       case CatalogRecord.FollowedTail r -> followAll(state(r.collection()));
       case CatalogRecord.Staged r -> create(state(r.name()));
       case CatalogRecord.Carried r -> carry(state(r.collection()), r);
-      case CatalogRecord.Skipped r -> skip(state(r.collection()));
+      case CatalogRecord.Skipped r -> skip(state(r.collection()), waited);
       case CatalogRecord.Lifted r -> lift(state(r.collection()));
       case CatalogRecord.Unfollowed r -> truth(state(r.collection()).spec()).unfollow(r.from());
       case CatalogRecord.Published r ->
@@ -462,14 +468,30 @@ final class History {
     sim.tally.abandonedNexts++;
   }
 
-  /** Only a draft may have a current that no node has opened. */
-  private void skip(CollectionState state) {
-    if (state.draft() == null) {
+  /**
+   * Only a draft or a sleeper may serve writes that no node has opened, and none a rewrite unread.
+   */
+  private void skip(CollectionState state, List<Waiting> changes) {
+    List<Waiting> rewrites = changes.stream().filter(it -> !(it instanceof Waiting.Seal)).toList();
+    if (!rewrites.isEmpty()
+        && (state.spec().opaque()
+            ? state.draft() == null
+            : !rewrites.stream()
+                .flatMap(it -> it.objects().stream())
+                .allMatch(sim.store::wasReadBack))) {
+      throw new Violation(Kind.EARLY_PROMOTION, state.spec().name() + " took an unread rewrite");
+    }
+    if (state.draft() == null
+        && !state.isAsleep()
+        && (changes.isEmpty() || !rewrites.equals(changes))) {
       throw new Violation(Kind.EARLY_PROMOTION, state.spec().name() + " skipped a load");
     }
-    checkNewest(state);
-    truth(state.spec()).published.put(state.current().number(), state.current());
-    truth(state.spec()).offeredAtMs.headMap(state.current().through(), true).clear();
+    if (!truth(state.spec()).published.containsKey(state.current().number())) {
+      checkNewest(state);
+      truth(state.spec()).published.put(state.current().number(), state.current());
+    }
+    truth(state.spec()).offeredAtMs.headMap(state.served().through(), true).clear();
+    serve(state);
   }
 
   private void promote(CollectionState state) {

@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Residency;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -58,6 +59,11 @@ final class RandomRun {
   /** Whether small writes go to tails, often many at a time. */
   boolean tails;
 
+  /** Whether the last collection is on demand, and has several more like it that take turns. */
+  boolean sleeps;
+
+  private final List<Shape> onDemand = new ArrayList<>();
+
   RandomRun(long seed) {
     dice = new Dice(seed);
     budgetBytes = dice.pick(List.of(64 * MB, 1_024 * MB, 8_192 * MB));
@@ -98,6 +104,14 @@ final class RandomRun {
     repeat(dice.spread(tails ? 10 : 100, 1_000), () -> write(steering));
     List<Operation> operations = some(Operation.values());
     repeat(dice.spread(1_500, 10_000), () -> operate(dice.pick(operations)));
+    if (sleeps && shapes.size() > onDemand.size()) {
+      repeat(
+          dice.spread(1_000, 20_000),
+          () ->
+              sim.client.order(
+                  new Call.SetResidency(
+                      shapes.getFirst().name, dice.pick(List.of(Residency.values())))));
+    }
     List<Faults.Kind> kinds = some(Faults.Kind.values());
     repeat(dice.spread(400, 5_000), () -> faults.inject(dice.pick(kinds)));
 
@@ -124,7 +138,7 @@ final class RandomRun {
     }
     sim.clock.run(300);
     int collections = dice.between(1, 3);
-    for (int i = 0; i < collections; i++) {
+    for (int i = 0, all = collections + (sleeps ? dice.between(1, 7) : 0); i < all; i++) {
       int copies = dice.between(1, Math.min(nodeCount, 3));
       long bytes = (long) (fill * budgetBytes * nodeCount / collections / copies);
       // No shard takes more than an eighth of a node, so that a packing with room to spare exists.
@@ -132,6 +146,9 @@ final class RandomRun {
       int bulkIds = shards * (int) Math.max(2, Math.ceilDiv(bytes / shards, budgetBytes / 40));
       shapes.add(new Shape("c" + (char) ('a' + i), shards, copies, bulkIds, bytes / bulkIds));
       Shape shape = shapes.getLast();
+      if (sleeps && i >= collections - 1) {
+        onDemand.add(shape);
+      }
       sim.call(creation(shape));
       if (dice.chance(0.7)) {
         sim.client.load(shape.name, () -> sim.client.rows(unloaded(shape), shape.bulkBytes, false));
@@ -144,7 +161,8 @@ final class RandomRun {
 
   private Call.Create creation(Shape shape) {
     return new Call.Create(
-        Client.spec(shape.name, shape.shards, shape.copies),
+        Client.spec(shape.name, shape.shards, shape.copies)
+            .withResidency(onDemand.contains(shape) ? Residency.ON_DEMAND : null),
         dice.chance(0.5) ? shape.bulkIds * shape.bulkBytes : 0);
   }
 

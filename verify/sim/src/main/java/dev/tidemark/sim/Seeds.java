@@ -26,6 +26,8 @@ public final class Seeds {
     PATCHES,
     /** A {@link RandomRun} whose small writes go to tails, with or without drafts and patches. */
     TAILS,
+    /** {@link #TAILS} with on-demand collections, of several times the memory. */
+    SLEEPERS,
     /** A {@link PackedRun}. */
     PACKED,
 
@@ -84,7 +86,8 @@ public final class Seeds {
     var run = new RandomRun(seed);
     run.steers = kind == Kind.DRAFTS || kind == Kind.PATCHES;
     run.patches = kind == Kind.PATCHES;
-    run.tails = kind == Kind.TAILS;
+    run.sleeps = kind == Kind.SLEEPERS;
+    run.tails = kind == Kind.TAILS || run.sleeps;
     return run(seed, run.sim, run::run, tracer);
   }
 

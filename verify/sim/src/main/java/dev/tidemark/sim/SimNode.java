@@ -1,6 +1,7 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.entry.QueryRouter;
+import dev.tidemark.core.entry.WaitingSearches;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.ParkedSlice;
@@ -17,6 +18,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.sim.SimEngine.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,6 +120,10 @@ final class SimNode extends Peer {
     return life().entry;
   }
 
+  WaitingSearches waiting() {
+    return life().waiting;
+  }
+
   NodeMemory memory() {
     return life().memory;
   }
@@ -127,7 +133,9 @@ final class SimNode extends Peer {
   }
 
   /** All that one start of the process has. */
-  private final class Life implements ViewKeeper.Io<View>, QueryRouter.Io {
+  private final class Life implements ViewKeeper.Io<View>, QueryRouter.Io, WaitingSearches.Io {
+    final WaitingSearches waiting =
+        new WaitingSearches(this, (long) name.hashCode() << 40 | incarnation() << 24);
     final NodeMemory memory = new NodeMemory(info);
     final Link link = new Link(SimNode.this);
     final QueryRouter entry = new QueryRouter(name, incarnation() << 32, this, nowMs());
@@ -353,6 +361,25 @@ final class SimNode extends Peer {
     @Override
     public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {
       callOnce(call, reply, _ -> {});
+    }
+
+    @Override
+    public void wake(
+        Call.Wake call,
+        long deadlineMs,
+        Consumer<Call.Woken> reply,
+        Consumer<TidemarkException> refusal) {
+      call(call, reply, refusal);
+    }
+
+    @Override
+    public void used(Call.WakeUsed call) {
+      callOnce(call, _ -> {}, _ -> {});
+    }
+
+    @Override
+    public long nowMs() {
+      return SimNode.this.nowMs();
     }
 
     @Override

@@ -5,11 +5,13 @@ import dev.tidemark.core.entry.Caller;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.entry.ShardRequest;
+import dev.tidemark.core.entry.WaitingSearches;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
@@ -52,6 +54,10 @@ final class SimSearch implements Caller<SimSearch.Found> {
   @Nullable TidemarkException refusal;
   private int forwards;
   private boolean located;
+
+  /** Tells the node at which it waited for a wake that it has ended. */
+  private Runnable release = () -> {};
+
   private List<String> untried = List.of();
 
   SimSearch(Simulation sim, SimNode entry, String collection, Read read) {
@@ -202,7 +208,9 @@ final class SimSearch implements Caller<SimSearch.Found> {
       untried = entry.keeper().directory().entries(collection);
     }
     untried = untried.stream().filter(id -> !id.equals(entry.name) && sim.node(id).up()).toList();
-    if (untried.isEmpty() && !located) {
+    if (untried.isEmpty() && !located && maySleep()) {
+      awaitWake();
+    } else if (untried.isEmpty() && !located) {
       located = true;
       entry.call(
           new Call.Locate(collection),
@@ -219,7 +227,38 @@ final class SimSearch implements Caller<SimSearch.Found> {
     }
   }
 
+  private boolean maySleep() {
+    return sim.log
+        .catalog
+        .collection(DraftName.owner(collection))
+        .filter(it -> it.spec().residency() != null)
+        .isPresent();
+  }
+
+  private void awaitWake() {
+    located = true;
+    forwards = 1;
+    SimNode at = entry;
+    long life = at.incarnation();
+    at.waiting()
+        .add(
+            collection,
+            new WaitingSearches.Waiter(
+                at.nowMs() + Timing.MAX_DEADLINE_MS,
+                (woken, ended) -> {
+                  release = () -> at.handleIn(life, ended);
+                  untried = woken.admitting();
+                  if (untried.contains(at.name)) {
+                    sim.clock.after(1, this::start);
+                  } else {
+                    forward();
+                  }
+                },
+                this::refuse));
+  }
+
   private void checkEndsOnce() {
+    release.run();
     if (ended()) {
       throw new Violation(Violation.Kind.PROTOCOL, "a search of " + collection + " ended twice");
     }

@@ -2,15 +2,21 @@ package dev.tidemark.sim;
 
 import dev.tidemark.model.Change;
 import dev.tidemark.model.StoredObject;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The model store: which files exist, which objects it has lost, and how slow it is. */
 final class SimStore {
   private final Simulation sim;
   private final Set<String> files = new LinkedHashSet<>();
   private final Set<StoredObject> lost = new LinkedHashSet<>();
+  private final Set<StoredObject> readBack = new HashSet<>();
+
+  /** The changes whose uploads it acknowledges and does not keep. */
+  Predicate<Change> swallows = _ -> false;
 
   /** A first byte takes 20 ms at the median and 120 ms at p99 when set, and otherwise 1 ms. */
   boolean slow;
@@ -29,6 +35,9 @@ final class SimStore {
   }
 
   void upload(Change change) {
+    if (swallows.test(change)) {
+      change.objects().forEach(this::lose);
+    }
     change.objects().stream()
         .filter(object -> !object.inLog())
         .forEach(object -> files.add(object.file()));
@@ -40,6 +49,18 @@ final class SimStore {
 
   boolean has(StoredObject object) {
     return object.inLog() || (hasFile(object.file()) && !lost.contains(object));
+  }
+
+  /** As {@link #has}, and remembers that the object was there. */
+  boolean readBack(StoredObject object) {
+    if (has(object)) {
+      readBack.add(object);
+    }
+    return has(object);
+  }
+
+  boolean wasReadBack(StoredObject object) {
+    return object.inLog() || readBack.contains(object);
   }
 
   List<String> files() {

@@ -140,6 +140,7 @@ final class SimWorker extends Peer {
         sim.store.restoreFile(file);
         end(new FromPeer.JobEnded(work.term(), work.id(), null, null, false, file));
       }
+      case Job.Verify job -> verify(work, job);
       case Job.Delete job -> delete(work, job.files());
       case Job.Sweep job -> sweep(work, job.uploadFloor());
     }
@@ -166,6 +167,14 @@ final class SimWorker extends Peer {
       }
     }
     return readyMs - nowMs();
+  }
+
+  private void verify(ToPeer.Work work, Job.Verify job) {
+    job.objects().stream()
+        .filter(object -> !sim.store.readBack(object))
+        .findFirst()
+        .ifPresentOrElse(
+            lost -> end(work, "an output is missing", lost), () -> end(work, null, null));
   }
 
   private boolean canRead(ToPeer.Work work, List<Content> contents) {

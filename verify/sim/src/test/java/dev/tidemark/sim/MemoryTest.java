@@ -645,7 +645,6 @@ class MemoryTest extends Script {
   }
 
   @Test
-  @KnownBug(id = "TAIL-13", fails = "DEADLINE")
   void aLostCopyNeedsRoomOnlyForTheLiveRowsOfItsTail() {
     sim.client.appends = true;
     cluster(1, 256 * MB);

@@ -46,12 +46,13 @@ class SeedsTest {
         outcome -> assertThat(outcome.failure()).as("seed %d", outcome.seed()).isNull());
   }
 
-  @Test
-  void tailsKeepEveryPromise() {
+  @ParameterizedTest
+  @EnumSource(names = {"TAILS", "SLEEPERS"})
+  void tailsKeepEveryPromise(Seeds.Kind kind) {
     Seeds.run(
         0,
         60,
-        Seeds.Kind.TAILS,
+        kind,
         4,
         outcome -> assertThat(outcome.failure()).as("seed %d", outcome.seed()).isNull());
   }

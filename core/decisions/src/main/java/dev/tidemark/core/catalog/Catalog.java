@@ -211,13 +211,7 @@ public final class Catalog {
       case CatalogRecord.NextChosen r -> edit(r, edit -> edit.chooseNext(r.changes()));
       case CatalogRecord.NextAbandoned r -> edit(r, CollectionEdit::abandonNext);
       case CatalogRecord.Promoted r -> edit(r, edit -> edit.promote(r.leaders()));
-      case CatalogRecord.Skipped r ->
-          edit(
-              r,
-              edit -> {
-                edit.chooseNext(r.changes());
-                edit.promote(null);
-              });
+      case CatalogRecord.Skipped r -> edit(r, edit -> edit.skip(r));
       case CatalogRecord.Retired r -> edit(r, edit -> edit.retire(r.versions()));
     }
   }

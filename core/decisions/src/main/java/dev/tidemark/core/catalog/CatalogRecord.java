@@ -281,8 +281,17 @@ public sealed interface CatalogRecord {
     }
   }
 
-  /** Makes these waiting changes current at once, in a draft that no node has room to load. */
-  record Skipped(String collection, List<Long> changes) implements OfCollection {}
+  /**
+   * Makes these waiting changes current at once, with the newest definition, where no node can load
+   * them.
+   *
+   * @param length if it is not 0, that length of the tail is put in service instead
+   */
+  record Skipped(
+      String collection,
+      List<Long> changes,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long length)
+      implements OfCollection {}
 
   /** Forgets superseded versions that no entry retains. */
   record Retired(String collection, List<Long> versions) implements OfCollection {}

@@ -36,6 +36,7 @@ final class CollectionEdit {
   private long lastSeal;
   private long rewrite;
   private long orderedAt;
+  private @Nullable Unseen unseen;
   private List<Checkpoint> checkpoints;
   private @Nullable Draft draft;
   private Map<String, Long> sources;
@@ -57,6 +58,7 @@ final class CollectionEdit {
     lastSeal = state.counters().seal();
     rewrite = state.counters().rewrite();
     orderedAt = state.counters().orderedAt();
+    unseen = state.counters().unseen();
     checkpoints = state.checkpoints();
     draft = state.draft();
     sources = state.sources();
@@ -73,7 +75,7 @@ final class CollectionEdit {
         next,
         List.copyOf(superseded),
         List.copyOf(waiting),
-        new Counters(lastVersion, lastChange, lastSegment, lastSeal, rewrite, orderedAt),
+        new Counters(lastVersion, lastChange, lastSegment, lastSeal, rewrite, orderedAt, unseen),
         checkpoints,
         draft,
         sources,
@@ -105,6 +107,7 @@ final class CollectionEdit {
   }
 
   void orderRewrite() {
+    unseen = null;
     orderedAt = lastChange;
     rewrite = lastChange;
   }
@@ -528,6 +531,23 @@ final class CollectionEdit {
     // A swap is moot once its segment has been compacted away.
     waiting.removeIf(
         change -> change instanceof Waiting.Swap swap && current.piece(swap.segment()).isEmpty());
+  }
+
+  void skip(CatalogRecord.Skipped skipped) {
+    if (skipped.length() > 0) {
+      promoteTail(skipped.length(), null);
+      return;
+    }
+    chooseNext(skipped.changes());
+    promote(null);
+    var entered = Set.copyOf(skipped.changes());
+    Version under = before.current();
+    for (Waiting change : before.waiting()) {
+      if (entered.contains(change.number()) && change.number() > rewrite) {
+        unseen = Unseen.of(change, under).plus(Objects.requireNonNullElse(unseen, Unseen.NONE));
+        under = under.pieces().isEmpty() ? current : under;
+      }
+    }
   }
 
   private void trimTail() {

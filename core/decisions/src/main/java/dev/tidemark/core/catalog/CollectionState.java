@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Definition;
@@ -67,6 +68,12 @@ public record CollectionState(
   @SuppressWarnings("ReferenceEquality")
   private static boolean isSecondCopy(Definition named, CollectionSpec spec) {
     return named.fields() != spec.fields() && named.equals(spec.definition());
+  }
+
+  /** Whether it is on demand and no copy follows it. Those that it had may still be leaving. */
+  @JsonIgnore
+  public boolean isAsleep() {
+    return spec.onDemand() && placement.following().isEmpty();
   }
 
   /** Current with the part of the tail that is in service. */

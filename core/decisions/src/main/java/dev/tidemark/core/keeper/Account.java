@@ -33,6 +33,9 @@ final class Account {
    */
   long silentMs;
 
+  /** Whether its collection is on demand, and this node is letting go of its copy. */
+  boolean fallsAsleep;
+
   int objects;
   private int freeing;
   private int failedFrees;

@@ -27,7 +27,7 @@ public final class Directory {
     revision = update.revision();
   }
 
-  /** Takes in a coordinator's answer to {@link Call.Locate}. */
+  /** Takes in a coordinator's answer to {@link Call.Wake}. */
   public void learn(String collection, List<NodeInfo> located) {
     located.forEach(node -> nodes.putIfAbsent(node.id(), node));
     setEntries(collection, located.stream().map(NodeInfo::id).toList());

@@ -93,6 +93,7 @@ final class LocalCollection<S> {
       release(nowMs); // The name now means another collection.
     }
     spec = given;
+    account.fallsAsleep = given.onDemand() && !assignment.entry();
     Version fresh = resolve(assignment.current(), current, next);
     Version lastNext = next;
     next = assignment.next() == null ? null : resolve(assignment.next(), fresh, next);

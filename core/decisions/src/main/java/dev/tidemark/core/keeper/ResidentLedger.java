@@ -316,6 +316,9 @@ final class ResidentLedger {
 
   private void free(Resident resident) {
     move(resident, State.FREEING);
+    if (resident.account.fallsAsleep && !resident.patched && !resident.object.inLog()) {
+      io.expectAgain(resident.object);
+    }
     io.free(resident.object, parking.keeps(resident.object));
   }
 

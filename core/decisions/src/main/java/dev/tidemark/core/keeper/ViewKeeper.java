@@ -58,6 +58,12 @@ public final class ViewKeeper<S> {
      */
     void free(StoredObject object, boolean keepFile);
 
+    /**
+     * Says that an object which is about to be freed is a sleeper's, and worth leaving in the
+     * cache.
+     */
+    default void expectAgain(StoredObject object) {}
+
     /** Deletes the file that a free has kept, or is about to. */
     void delete(StoredObject object);
 

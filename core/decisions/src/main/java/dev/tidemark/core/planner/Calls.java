@@ -9,6 +9,7 @@ import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.jobs.HeldFiles;
+import dev.tidemark.core.planner.residency.Wakes;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.DropGuard;
 import dev.tidemark.core.planner.runtime.Runtimes;
@@ -57,6 +58,7 @@ final class Calls {
   private final HeldFiles held;
   private final Appends appends;
   private final TailReads reads;
+  private final Wakes wakes;
 
   Calls(
       PlannerState planner,
@@ -68,7 +70,9 @@ final class Calls {
       Membership membership,
       HeldFiles held,
       Appends appends,
-      TailReads reads) {
+      TailReads reads,
+      Wakes wakes) {
+    this.wakes = wakes;
     this.appends = appends;
     this.reads = reads;
     this.held = held;
@@ -161,6 +165,8 @@ final class Calls {
           Call.Describe _,
           Call.Admit _,
           Call.Locate _,
+          Call.Wake _,
+          Call.WakeUsed _,
           Call.Confirm _,
           Call.ArePinsVoid _,
           Call.GetVersion _,
@@ -214,6 +220,7 @@ final class Calls {
         listings.list(CellView::nodes, outcome);
       }
       case Call.Create create -> create(create, reply, refuse);
+      case Call.Wake c -> wakes.handle(c, outcome);
       default -> reply.accept(answer(call));
     }
   }
@@ -376,6 +383,7 @@ final class Calls {
           Call.Create _,
           Call.Guarded<?> _,
           Call.Trace _,
+          Call.Wake _,
           Call.ListSlow _,
           Call.CreateDraft _,
           Call.Publish _,
@@ -384,6 +392,14 @@ final class Calls {
           throw new AssertionError("it is answered elsewhere");
       case Call.SetCopies c ->
           statuses.status(lifecycle.setCopies(runtimes.get(c.collection()), c.copies()));
+      case Call.SetResidency c -> {
+        wakes.setResidency(runtimes.get(c.collection()), c.residency());
+        yield statuses.status(runtimes.get(c.collection()));
+      }
+      case Call.WakeUsed c -> {
+        wakes.used(c);
+        yield true;
+      }
       case Call.SetQuota c ->
           statuses.status(lifecycle.setQuota(runtimes.get(c.collection()), c.bytes()));
       case Call.SetSynonyms c ->

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
+import dev.tidemark.core.planner.residency.Wakes;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.session.Sessions;
@@ -43,6 +44,7 @@ final class Lifecycle {
   private final Sessions sessions;
   private final Statuses statuses;
   private final Listings listings;
+  private final Wakes wakes;
   private final List<Creation> creations = new ArrayList<>();
 
   Lifecycle(
@@ -52,7 +54,9 @@ final class Lifecycle {
       Allocator allocator,
       Sessions sessions,
       Statuses statuses,
-      Listings listings) {
+      Listings listings,
+      Wakes wakes) {
+    this.wakes = wakes;
     this.planner = planner;
     this.runtimes = runtimes;
     this.ledgers = ledgers;
@@ -71,6 +75,9 @@ final class Lifecycle {
         throw new TidemarkException(
             ErrorCode.CONFLICT,
             "collection " + spec.name() + " exists with other shards or fields");
+      }
+      if (spec.residency() != null) {
+        wakes.setResidency(existing, spec.residency());
       }
       return setCopies(existing, spec.copies());
     }
@@ -187,6 +194,7 @@ final class Lifecycle {
     sessions.dropped(runtime);
     runtimes.remove(runtime);
     allocator.forget(runtime);
+    wakes.forget(runtime);
     listings.changed(runtime);
     return last;
   }
@@ -213,7 +221,7 @@ final class Lifecycle {
   private boolean answer(Creation creation) {
     CollectionRuntime runtime = creation.runtime();
     boolean dropped = runtime.replicas().isDropped();
-    if (!dropped && runtime.isSearchableThrough(0)) {
+    if (!dropped && (runtime.state().isAsleep() || runtime.isSearchableThrough(0))) {
       creation.done().run();
     } else if (dropped || planner.now() - creation.at() > SEARCHABLE_MS) {
       creation

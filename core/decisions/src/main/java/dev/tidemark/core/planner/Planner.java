@@ -12,6 +12,7 @@ import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.placement.FirstCopies;
+import dev.tidemark.core.planner.residency.Wakes;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.session.Sessions;
@@ -73,6 +74,7 @@ public final class Planner {
   private final Chores chores;
   private final Tails tails;
   private final TailReads tailReads;
+  private final Wakes wakes;
   private final Set<String> peers = new LinkedHashSet<>();
 
   /** The collections that the last {@link #advance} looked at. */
@@ -98,10 +100,12 @@ public final class Planner {
     jobs = new Jobs(state, workers, new Adviser(io));
     statuses = new Statuses(state, ledgers, allocator, sessions, workers, jobs);
     listings = new Listings(state, runtimes, statuses, io);
-    lifecycle = new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings);
+    wakes = new Wakes(state, runtimes, ledgers);
+    lifecycle =
+        new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings, wakes);
 
     tails = new Tails(state, runtimes, sessions);
-    drafts = new Drafts(state, runtimes, statuses, jobs, tails, lifecycle::drop);
+    drafts = new Drafts(state, runtimes, statuses, jobs, tails, wakes, lifecycle::drop);
     tailReads = new TailReads(state, tails);
     var membership = new Membership(state, ledgers);
     var firstCopies = new FirstCopies(state, ledgers, allocator, new AdviserQueue(io));
@@ -118,7 +122,8 @@ public final class Planner {
             membership,
             jobs.held(),
             new Appends(state, tails, drafts, jobs),
-            tailReads);
+            tailReads,
+            wakes);
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);
   }
 
@@ -136,7 +141,12 @@ public final class Planner {
   public void receive(String peer, FromPeer message) {
     switch (message) {
       case FromPeer.Hello hello -> sessions.hello(hello);
-      case FromPeer.Report report -> sessions.report(peer, report);
+      case FromPeer.Report report -> {
+        sessions.report(peer, report);
+        if (report.heat() != null) {
+          wakes.searched(report.heat().keySet());
+        }
+      }
       case FromPeer.TailReport report -> tails.report(peer, report);
       case FromPeer.WorkerBeat beat -> jobs.beat(peer, beat);
       case FromPeer.JobEnded ended -> jobs.ended(peer, ended);
@@ -191,6 +201,10 @@ public final class Planner {
       advanceCollections();
     }
     boolean more = chores.advance(state.now(), !behind && !ticks && advanced.isEmpty());
+    if (wakes.advance()) {
+      advanceCollections();
+      more = true;
+    }
     advanceTails();
     sessions.publishSingles();
     jobs.dispatch();
@@ -224,13 +238,14 @@ public final class Planner {
 
   /** What no seal waits for is left to a pass at the next tick, which serves many versions. */
   private void advanceCollections() {
-    for (ReplicaSet due = state.agenda().poll(); due != null; due = state.agenda().poll()) {
+    for (ReplicaSet due = nextDue(); due != null; due = nextDue()) {
       if (!due.isDropped()) {
         CollectionRuntime runtime = runtimes.get(due.name());
         runtime.advance(statuses::served);
         allocator.advance(runtime);
         sessions.publish(runtime);
         tails.passed(runtime);
+        wakes.passed(runtime);
         advanced.add(runtime);
         if (state.agenda().wasTicked(due)) {
           jobs.review(runtime.jobs());
@@ -242,10 +257,16 @@ public final class Planner {
     }
   }
 
+  private @Nullable ReplicaSet nextDue() {
+    wakes.relieveNodes();
+    return state.agenda().poll();
+  }
+
   private void tick() {
     state.tick();
     sessions.tick();
     runtimes.tick();
+    wakes.tick();
     jobs.tick();
 
     allocator.tick();

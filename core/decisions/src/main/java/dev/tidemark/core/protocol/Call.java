@@ -12,6 +12,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.RowLayout;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.SourcePosition;
@@ -57,6 +58,8 @@ public sealed interface Call<R> {
       case Append append -> append.collection();
       case Admit admit -> admit.collection();
       case Locate locate -> locate.collection();
+      case Wake wake -> wake.collection();
+      case WakeUsed used -> used.collection();
       default -> "";
     };
   }
@@ -86,7 +89,8 @@ public sealed interface Call<R> {
 
   /**
    * Creates a collection from a valid spec, whose id is ignored, and answers once it can be
-   * searched. For one that exists with the same shards and fields, it sets the copies.
+   * searched. For one that exists with the same shards and fields, it sets the copies, and any
+   * residency.
    *
    * @param expectedBytes how large one copy is expected to grow, to guide its first placement, or 0
    * @param home where its name is bound, or null in a cluster without cells
@@ -106,6 +110,8 @@ public sealed interface Call<R> {
 
   /** Bounds what writes may bring one copy to, or with null removes the bound. */
   record SetQuota(String collection, @Nullable Long bytes) implements OnCollection, About {}
+
+  record SetResidency(String collection, Residency residency) implements OnCollection, About {}
 
   record SetSynonyms(String collection, List<List<String>> groups) implements OnCollection, About {}
 
@@ -503,6 +509,37 @@ public sealed interface Call<R> {
 
   /** A collection's entries, and the copies that they hold. */
   record Located(List<NodeInfo> entries, List<Copy> copies) {}
+
+  /**
+   * Asks where to send searches, and wakes the collection if it is asleep.
+   *
+   * @param ticket names the searches that wait for the answer
+   */
+  record Wake(String collection, long ticket) implements Call<Woken> {
+    @Override
+    public Class<Woken> replyType() {
+      return Woken.class;
+    }
+  }
+
+  /**
+   * A collection's entries.
+   *
+   * @param admitting the ids of those to send the searches to. If the collection is {@code held}
+   *     and has none yet, ask again.
+   * @param held whether it is kept awake for those searches, until {@link WakeUsed}
+   */
+  record Woken(List<NodeInfo> entries, List<String> admitting, boolean held) {}
+
+  /**
+   * Says that the searches of a {@link Wake} have ended, so that the collection may sleep again.
+   */
+  record WakeUsed(String collection, long ticket) implements Call<Boolean> {
+    @Override
+    public Class<Boolean> replyType() {
+      return Boolean.class;
+    }
+  }
 
   /** Asks for a retained version, or for {@link #CURRENT}. */
   record GetVersion(String collection, long version) implements Call<Version>, About {

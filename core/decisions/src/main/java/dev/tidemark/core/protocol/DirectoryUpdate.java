@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param nodes those that are new or changed since the revision that the node had
  * @param entries the entries of each collection whose placement changed since then. An empty list
- *     means that it was dropped; a node may miss that, and then learns it from {@link Call.Locate}.
+ *     means that it was dropped or is asleep; a node may miss that, and then learns it from {@link
+ *     Call.Wake}.
  * @param workers the addresses of all live workers
  * @param unready the ids of all nodes that are down or catching up, and so are no entries for now
  */

@@ -241,6 +241,16 @@ public sealed interface Job {
     }
   }
 
+  /** Reads a waiting change's objects from the store, and checks each against its checksum. */
+  record Verify(long change, List<StoredObject> objects) implements Job {
+    private static final long QUICK_BYTES = 16 << 20;
+
+    @Override
+    public boolean quick() {
+      return objects.stream().mapToLong(StoredObject::length).sum() <= QUICK_BYTES;
+    }
+  }
+
   /** Deletes files for which the catalog has no use. */
   record Delete(List<String> files) implements Job {
     @Override

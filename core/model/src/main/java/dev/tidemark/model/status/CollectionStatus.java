@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,8 @@ public record CollectionStatus(
     RecentFreshness recentFreshness,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes,
     List<Problem> problems,
-    long ignoredLines) {
+    long ignoredLines,
+    Residency residency) {
 
   public CollectionStatus(
       String name,
@@ -70,7 +72,8 @@ public record CollectionStatus(
       int outdatedIndexes,
       List<CopyStatus> placement,
       List<String> entries,
-      long ignoredLines) {
+      long ignoredLines,
+      Residency residency) {
     this(
         name,
         id,
@@ -97,7 +100,8 @@ public record CollectionStatus(
         RecentFreshness.NONE,
         null,
         List.of(),
-        ignoredLines);
+        ignoredLines,
+        residency);
   }
 
   /** What is left of a dropped collection: its name, and nothing in any other field. */
@@ -122,7 +126,8 @@ public record CollectionStatus(
         0,
         List.of(),
         List.of(),
-        0);
+        0,
+        Residency.MEMORY);
   }
 
   public CollectionStatus in(String home) {
@@ -179,7 +184,8 @@ public record CollectionStatus(
         recent,
         quota,
         found,
-        ignoredLines);
+        ignoredLines,
+        residency);
   }
 
   /**

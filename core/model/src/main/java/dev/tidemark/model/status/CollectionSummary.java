@@ -1,6 +1,7 @@
 package dev.tidemark.model.status;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.Residency;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ public record CollectionSummary(
     List<Problem> problems,
     RecentFreshness recentFreshness,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
-    long ignoredLines) {
+    long ignoredLines,
+    Residency residency) {
 
   public CollectionSummary in(String home) {
     return with(problems, recentFreshness, home);
@@ -63,6 +65,7 @@ public record CollectionSummary(
         found,
         recent,
         home,
-        ignoredLines);
+        ignoredLines,
+        residency);
   }
 }

@@ -11,5 +11,8 @@ public enum State {
   ROLLING,
   /** It cannot advance until something changes. */
   @JsonProperty("blocked")
-  BLOCKED
+  BLOCKED,
+  /** No node serves it until a search wakes it. Its waits say whether workers are still busy. */
+  @JsonProperty("asleep")
+  ASLEEP
 }

@@ -20,6 +20,7 @@ import dev.tidemark.api.Headers;
 import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.MultiSearchRequest;
 import dev.tidemark.api.QuotaRequest;
+import dev.tidemark.api.ResidencyRequest;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SynonymsRequest;
@@ -124,6 +125,8 @@ final class Endpoints {
             r -> service.change(new Call.Drop(r.collection()), r.arrival()).thenApply(Reply::json)),
         Endpoint.of("set_copies", "PUT " + COLLECTION + "/copies", MANAGE, this::setCopies),
         Endpoint.of("set_quota", "PUT " + COLLECTION + "/quota", MANAGE, this::setQuota),
+        Endpoint.of(
+            "set_residency", "PUT " + COLLECTION + "/residency", MANAGE, this::setResidency),
         Endpoint.of("synonyms", "GET " + COLLECTION + "/synonyms", STATUS, this::synonyms),
         Endpoint.of("set_synonyms", "PUT " + COLLECTION + "/synonyms", MANAGE, this::setSynonyms),
         Endpoint.of("add_synonyms", "POST " + COLLECTION + "/synonyms", MANAGE, this::addSynonyms),
@@ -318,6 +321,13 @@ final class Endpoints {
     return start(
         request,
         new Call.SetCopies(request.collection(), request.json(CopiesRequest.class).copies()));
+  }
+
+  private CompletableFuture<Reply> setResidency(Request request) {
+    return start(
+        request,
+        new Call.SetResidency(
+            request.collection(), request.json(ResidencyRequest.class).residency()));
   }
 
   private CompletableFuture<Reply> setQuota(Request request) {

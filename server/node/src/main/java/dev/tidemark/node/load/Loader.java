@@ -70,6 +70,9 @@ public final class Loader implements AutoCloseable {
   /** How long the bytes of a load that has failed or was cancelled wait for its next attempt. */
   private static final long RESUME_MS = 30_000;
 
+  /** How long a sleeper's files stay, if the disk has the room. No node hears of its drop. */
+  private static final long ASLEEP_MS = TimeUnit.HOURS.toMillis(24);
+
   private static final long EVICT_EVERY_MS = 1_000;
 
   /**
@@ -372,6 +375,13 @@ public final class Loader implements AutoCloseable {
           log.accept(freed ? Kind.FREED : Kind.FREE_FAILED);
           ended.accept(freed);
         });
+  }
+
+  /** Has an object's file outlast its free, for the wake that may follow. */
+  public void keepCached(StoredObject object) {
+    try (Hold hold = cache.hold(object)) {
+      hold.keepFor(ASLEEP_MS);
+    }
   }
 
   /** A file that cannot be written only ends the pins that need it. */

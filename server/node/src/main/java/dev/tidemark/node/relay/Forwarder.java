@@ -5,6 +5,7 @@ import dev.tidemark.api.SearchCall;
 import dev.tidemark.core.entry.Patience;
 import dev.tidemark.core.entry.Peers;
 import dev.tidemark.core.entry.UsualLatency;
+import dev.tidemark.core.entry.WaitingSearches;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
@@ -63,6 +64,7 @@ public final class Forwarder {
   private final CoordinatorLink link;
   private final Directory directory;
   private final Peers peers;
+  private final WaitingSearches waiting;
   private final Map<String, UsualLatency> latencies = new ConcurrentHashMap<>();
 
   public Forwarder(Wire wire, CoordinatorLink link, Directory directory, Peers peers) {
@@ -70,6 +72,8 @@ public final class Forwarder {
     this.link = link;
     this.directory = directory;
     this.peers = peers;
+    waiting =
+        new WaitingSearches(new WakeCalls(wire, link), ThreadLocalRandom.current().nextLong());
   }
 
   public CompletableFuture<Found> toEntry(
@@ -152,26 +156,45 @@ public final class Forwarder {
         .thenApply(confirmed -> confirmed.ids().getFirst());
   }
 
-  private CompletableFuture<Found> locateAndAsk(Request request, long deadlineMs) {
+  /** Has the leader name the entries, for which it wakes the collection if that is asleep. */
+  private CompletableFuture<byte[]> locateAndAsk(Request request, long deadlineMs) {
     String collection = request.collection();
-    return link.call(new Call.Locate(collection), leftMs(deadlineMs))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null && Failures.refusal(failure).code() == ErrorCode.NOT_FOUND) {
-                directory.learn(collection, List.of());
-                latencies.remove(collection);
-              }
-            })
-        .thenCompose(
-            located -> {
-              if (located.entries().isEmpty()) {
+    var located = new CompletableFuture<Call.Woken>();
+    CompletableFuture<byte[]> answer =
+        located.thenCompose(
+            woken -> {
+              if (woken.admitting().isEmpty()) {
                 throw new TidemarkException(
                     ErrorCode.UNAVAILABLE, "no live node admits searches of " + collection);
               }
-              directory.learn(collection, located.entries());
-              return ask(
-                  located.entries().stream().map(NodeInfo::id).toList(), request, deadlineMs);
+              directory.learn(collection, woken.entries());
+              return ask(woken.admitting(), request, deadlineMs);
             });
+    // The call that it shares may have a later deadline.
+    Runnable giveUp =
+        () ->
+            located.completeExceptionally(
+                new TidemarkException(
+                    ErrorCode.UNAVAILABLE, "no node admits searches of " + collection + " yet"));
+    Future<?> timeout =
+        wire.eventLoop().schedule(giveUp, leftMs(deadlineMs) + GRACE_MS, TimeUnit.MILLISECONDS);
+    var _ = located.whenComplete((_, _) -> timeout.cancel(false));
+    waiting.add(
+        collection,
+        new WaitingSearches.Waiter(
+            deadlineMs,
+            (woken, ended) -> {
+              var _ = answer.whenComplete((_, _) -> ended.run());
+              located.complete(woken);
+            },
+            why -> {
+              if (why.code() == ErrorCode.NOT_FOUND) {
+                directory.learn(collection, List.of());
+                latencies.remove(collection);
+              }
+              located.completeExceptionally(why);
+            }));
+    return answer;
   }
 
   private CompletableFuture<Found> ask(List<String> holders, Request request, long deadlineMs) {

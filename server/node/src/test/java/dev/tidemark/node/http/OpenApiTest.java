@@ -21,6 +21,7 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.MultiSearchRequest;
 import dev.tidemark.api.PublishRequest;
 import dev.tidemark.api.QuotaRequest;
+import dev.tidemark.api.ResidencyRequest;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
@@ -30,6 +31,7 @@ import dev.tidemark.api.VectorQuery;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.status.CollectionStatus;
@@ -106,6 +108,7 @@ class OpenApiTest {
           Map.entry("set_synonyms", new SynonymsRequest(List.of(List.of("sofa", "couch")))),
           Map.entry("add_synonyms", new SynonymsRequest(List.of(List.of("sofa", "couch")))),
           Map.entry("set_quota", new QuotaRequest(4096L)),
+          Map.entry("set_residency", new ResidencyRequest(Residency.ON_DEMAND)),
           Map.entry("set_copies", new CopiesRequest(3)),
           Map.entry(
               "create_draft",

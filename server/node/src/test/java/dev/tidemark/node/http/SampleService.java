@@ -24,6 +24,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -118,7 +119,8 @@ class SampleService implements HttpService {
               new CollectionStatus.CopyStatus(
                   "n1", ShardSet.all(2), CollectionStatus.CopyState.IN_SYNC, 7, ShardSet.all(2))),
           List.of("http://127.0.0.1:1"),
-          3);
+          3,
+          Residency.ON_DEMAND);
 
   static final SearchResponse ANSWER =
       new SearchResponse(
@@ -270,7 +272,8 @@ class SampleService implements HttpService {
         blocked == null ? List.of() : List.of(REFUSED),
         RecentFreshness.NONE,
         null,
-        3);
+        3,
+        Residency.MEMORY);
   }
 
   @Override

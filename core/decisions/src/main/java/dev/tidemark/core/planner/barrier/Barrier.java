@@ -99,13 +99,16 @@ public final class Barrier {
     readers.set(entry.reader(), null, null, List.of());
   }
 
-  /** Whether {@link #offer} may have a route for the entry. */
+  /**
+   * Whether {@link #offer} may have a route for the entry. Until a wake has ended, searches wait
+   * for it elsewhere, and would only be refused here.
+   */
   public boolean mayOffer(ReplicaState entry) {
     Readers.Reader reader = entry.reader();
     Pin has = reader.admitting();
     return reader.offered() == null
         && entry.isEntry()
-        && (has == null || has.route() != latest().route().id());
+        && (has == null ? !collection.isWaking() : has.route() != latest().route().id());
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
@@ -120,6 +121,9 @@ public final class Compaction {
   /** A segment must fit the slot of each of its nodes, and the heap of any worker. */
   public long maxSegmentBytes() {
     long cap = Math.min(planner.settings().maxSegmentBytes(), buildableBytes.getAsLong());
+    if (collection.maySleep()) {
+      return Math.min(cap, Math.max(MIN_SEGMENT_BYTES, ledgers.wakeRoom().segmentCap()));
+    }
     for (ReplicaState replica : collection.replicas()) {
       if (!replica.askedShards().isEmpty()) {
         long fits = ledgers.of(replica.node()).segmentCap();
@@ -275,6 +279,7 @@ public final class Compaction {
 
   private Pressure pressure() {
     return collection.now() < overQuotaUntil
+            || (collection.maySleep() && !writes.demand().equals(Demand.NONE))
         ? Pressure.DEMAND
         : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or);
   }
@@ -421,6 +426,8 @@ public final class Compaction {
     CollectionState state = collection.state();
     return !state.spec().opaque()
         && state.opening() == null
-        && !state.placement().serving().isEmpty();
+        && (collection.isAsleep()
+            ? !planner.nodes().isEmpty()
+            : !state.placement().serving().isEmpty());
   }
 }

@@ -5,6 +5,8 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.planner.jobs.Jobs;
+import dev.tidemark.core.planner.memory.Shortage;
+import dev.tidemark.core.planner.residency.Wakes;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.session.Tails;
@@ -49,7 +51,7 @@ public final class Drafts {
   private final Rollbacks rollbacks;
   private final HeldWrites heldWrites = new HeldWrites(this::publishHolds);
   private final List<Pending> pending = new ArrayList<>();
-  private final Unloaded unloaded = new Unloaded();
+  private final Wakes wakes;
   private final Consumer<CollectionRuntime> drop;
   private boolean upgraded;
   private long tickedAt;
@@ -60,7 +62,9 @@ public final class Drafts {
       Statuses statuses,
       Jobs jobs,
       Tails tails,
+      Wakes wakes,
       Consumer<CollectionRuntime> drop) {
+    this.wakes = wakes;
     this.planner = planner;
     this.runtimes = runtimes;
     this.statuses = statuses;
@@ -70,12 +74,7 @@ public final class Drafts {
     this.feed = new TrailFeed(planner, runtimes, trails);
     this.publishes = new Publishes(trails, feed, checkpoints, jobs, tails, drop);
     this.rollbacks = new Rollbacks(planner, runtimes, checkpoints, drop);
-    runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(this::watch);
-  }
-
-  private void watch(CollectionRuntime draft) {
-    unloaded.watch(draft);
-    feed.watch(draft);
+    runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(feed::watch);
   }
 
   public TrailFeed feed() {
@@ -138,15 +137,12 @@ public final class Drafts {
   /** Tries the waiting calls again. */
   public void advance() {
     upgradeOnce();
-    boolean ticks = planner.now() - tickedAt >= Timing.TICK_MS;
-    if (ticks) {
+    if (planner.now() - tickedAt >= Timing.TICK_MS) {
       tickedAt = planner.now();
       feed.tick();
     }
     trails.advance();
-    if (ticks) {
-      unloaded.tick();
-    }
+
     if (!pending.isEmpty()) {
       List.copyOf(pending).forEach(this::attempt);
     }
@@ -170,7 +166,7 @@ public final class Drafts {
   private void begin(CatalogRecord.Drafted record) {
     planner.record(record);
     CollectionRuntime draft = runtimes.add(record.spec().name());
-    watch(draft);
+    feed.watch(draft);
     draft.replicas().wake();
   }
 
@@ -225,12 +221,42 @@ public final class Drafts {
 
   private OptionalLong attemptSwitch(
       CollectionRuntime collection, Call.Switch call, Pending waiting) {
+    if (!wakes.prepareSwitch(collection, loadedFor(call))) {
+      if (planner.now() >= waiting.deadline) {
+        throw new TidemarkException(
+            ErrorCode.UNAVAILABLE, collection.name() + " is still waking; send the call again");
+      }
+      return OptionalLong.empty();
+    }
     return switch (call) {
       case Call.Rollback back -> rollbacks.attempt(collection, back.checkpoint(), waiting);
       case Call.Publish publish ->
           publishes.attempt(
               new PublishChecks(publish, collection, runtimes.get(publish.draft())), waiting);
     };
+  }
+
+  /** The drafts that the nodes must hold before a switch is saved. */
+  private List<CollectionRuntime> loadedFor(Call.Switch call) {
+    return call instanceof Call.Publish publish
+        ? List.of(runtimes.get(publish.draft()))
+        : planner.catalog().draftsOf(call.collection()).stream()
+            .filter(DraftName::isStage)
+            .map(runtimes::get)
+            .toList();
+  }
+
+  /** Refuses to put a draft in service that lacks memory, and is not about to need less. */
+  static void requireRoom(CollectionRuntime collection, CollectionRuntime draft) {
+    Shortage lack = draft.unloaded().lack();
+    collection.writes().renewDemandOfSwitch();
+    if (lack != null && !draft.unloaded().isShrinking()) {
+      collection.writes().demandRoomFor(draft.replicas(), draft.footprint());
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          "node %s lacks %d bytes for the draft, which takes only spare memory; compactions and moves are making what room they can. If this lasts, add a node, or give it a larger budget"
+              .formatted(lack.node().id(), lack.bytes()));
+    }
   }
 
   private void create(CollectionRuntime collection, Call.CreateDraft call) {
@@ -286,7 +312,8 @@ public final class Drafts {
     boolean ends =
         draft.isSearchableThrough(filled)
             || planner.now() >= waiting.deadline
-            || Unloaded.lackOf(draft) != null;
+            || draft.replicas().isAsleep()
+            || draft.unloaded().lack() != null;
     return ends ? statuses.status(draft) : null;
   }
 

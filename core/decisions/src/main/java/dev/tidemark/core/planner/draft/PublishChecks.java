@@ -39,7 +39,7 @@ record PublishChecks(Call.Publish call, CollectionRuntime collection, Collection
                 throw wouldLose(why);
               });
     }
-    Unloaded.requireRoom(collection, draft);
+    Drafts.requireRoom(collection, draft);
   }
 
   /** Once the draft has taken over what the collection's definition has gained. */

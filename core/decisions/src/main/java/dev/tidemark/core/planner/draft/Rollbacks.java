@@ -75,7 +75,7 @@ final class Rollbacks {
     }
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
-    Unloaded.requireRoom(collection, stage);
+    Drafts.requireRoom(collection, stage);
     requireIntact(stage, rows);
     if (keeps
         && state.stranded().stream().anyMatch(it -> stage.losses().isGone(it.content().rows()))) {

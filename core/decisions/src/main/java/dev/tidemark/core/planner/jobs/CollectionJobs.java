@@ -35,6 +35,7 @@ public final class CollectionJobs {
   private final BacklogMerges backlog;
   private final Conversions conversions;
   private final Spills spills;
+  private final ReadBacks readBacks;
   private final Flushes flushes;
   private final Workers workers;
   private final List<Job> running = new ArrayList<>();
@@ -57,6 +58,7 @@ public final class CollectionJobs {
     this.backlog = new BacklogMerges(collection, reservations);
     this.conversions = new Conversions(collection);
     this.spills = new Spills(planner, collection);
+    this.readBacks = new ReadBacks(collection, losses);
     this.workers = workers;
   }
 
@@ -69,6 +71,7 @@ public final class CollectionJobs {
       return List.of();
     }
     var jobs = new ArrayList<>(forWaitingSeals());
+    jobs.addAll(readBacks.jobs(running));
     jobs.addAll(flushes.jobs(running));
     jobs.addAll(compaction.proposed());
     spills.job(compaction::rules, running).ifPresent(jobs::add);
@@ -137,6 +140,9 @@ public final class CollectionJobs {
     if (job instanceof Job.Spill spill && told != null && told.file() != null) {
       spills.finish(spill, told.file());
     }
+    if (job instanceof Job.Verify verify && told != null) {
+      readBacks.ended(verify, told);
+    }
     conversions.ended(job, news);
     compaction.jobEnded();
     failure = news == null ? null : why;
@@ -165,6 +171,7 @@ public final class CollectionJobs {
     return !running.isEmpty()
         || compaction.hasWork()
         || flushes.hasWork()
+        || readBacks.hasWork()
         || conversions.oldest().isPresent()
         || (!collection.state().spec().opaque() && !forWaitingSeals().isEmpty());
   }
@@ -187,6 +194,10 @@ public final class CollectionJobs {
 
   public Flushes flushes() {
     return flushes;
+  }
+
+  public ReadBacks readBacks() {
+    return readBacks;
   }
 
   public Spills spills() {

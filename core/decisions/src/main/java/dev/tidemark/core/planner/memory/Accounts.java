@@ -47,7 +47,7 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
   /** Takes a replica out of its node's ledger. */
   public void close(ReplicaState replica) {
     ledgers.of(replica.node()).waitlist().remove(collection);
-    ledgers.of(replica.node()).book(replica, Share.NONE, 0);
+    ledgers.of(replica.node()).close(replica);
   }
 
   private void forEachShare(

@@ -73,6 +73,10 @@ public final class Footprint {
 
   private @Nullable PatchCharge patchCharge;
 
+  /** The segments with patches in the version of that number. */
+  private List<Content> storedPatches = List.of();
+
+  private long patchesOf;
   private Version weighed;
   private long expectedBytes;
   private long expectedUntil;
@@ -273,6 +277,20 @@ public final class Footprint {
     return weigh(state.newest().pieces(), state.shardsIn(state.newest(), shards)).largestSegment();
   }
 
+  /** The same of a whole copy, with every saved seal. */
+  static long largestSaved(CollectionState state) {
+    return Math.max(
+        largestSegment(state, state.spec().allShards()), largestOf(state.sealsBehindNext()));
+  }
+
+  private static long largestOf(List<Waiting.Seal> seals) {
+    return seals.stream()
+        .flatMap(seal -> seal.segments().stream())
+        .mapToLong(it -> it.content().charge())
+        .max()
+        .orElse(0);
+  }
+
   /** The charge of those of {@code contents} that have any of {@code shards}. */
   public static long charge(List<Content> contents, ShardSet shards) {
     long charge = 0;
@@ -369,7 +387,36 @@ public final class Footprint {
 
   /** The room to keep for all of a copy's patches, beside the bytes that it has built of them. */
   long patchRoom(long built, ShardSet placed) {
-    return (PATCHED_COPIES - 1) * built + patchRoom(waitingPatches(), placed);
+    long toBuild =
+        collection.isWaking() ? Math.max(0, storedPatchRoom(placed) - PATCHED_COPIES * built) : 0;
+    return (PATCHED_COPIES - 1) * built + toBuild + patchRoom(waitingPatches(), placed);
+  }
+
+  /** The room for the patches among current's segments, on a node that has built none of them. */
+  long storedPatchRoom(ShardSet placed) {
+    Version current = collection.state().current();
+    if (patchesOf != current.number()) {
+      patchesOf = current.number();
+      storedPatches =
+          current.pieces().stream()
+              .map(Piece::content)
+              .filter(it -> it.editCount() > 0 || it.isOfPatches())
+              .toList();
+    }
+    return storedPatches.isEmpty() ? 0 : patchRoom(storedPatches, placed);
+  }
+
+  /** What copies that begin with nothing come to, with every saved write. */
+  public Need toWake() {
+    long largest =
+        Math.max(
+            ofNewest(collection.allShards()).largestSegment(),
+            largestOf(collection.backlog().seals()));
+    List<Content> patches = waitingPatches();
+    return new Need(
+        collection.state().spec(),
+        shards -> saved(shards) + patchRoom(patches, shards) + storedPatchRoom(shards),
+        largest);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * One node's memory, as the planner has promised it. The node enforces its budget itself. The
@@ -65,6 +66,14 @@ public final class Ledger {
   /** The replicas that can be evicted, oldest first. */
   private final SequencedSet<ReplicaState> optional = new LinkedHashSet<>();
 
+  /** The copies that on-demand collections were asked for, and the sum of their own shares. */
+  private final Set<ReplicaState> onDemand = new LinkedHashSet<>();
+
+  private Share awake = Share.NONE;
+
+  /** What nothing may be kept in, so that any sleeper can wake. See {@link WakeRoom}. */
+  private long wakeRoom;
+
   /** Whether more is saved than the node can hold, from then until all of it may stay. */
   private boolean inDebt;
 
@@ -75,6 +84,7 @@ public final class Ledger {
   private boolean paysByDeletes;
 
   private long demandUntil;
+  private long refusedBytes;
   private long deletesRefusedUntil;
   private long tailsCrampedUntil;
 
@@ -91,9 +101,9 @@ public final class Ledger {
     long largest = oversize.isEmpty() ? 0 : Collections.max(oversize.values());
     long slot = Math.max(step(), Math.max(largest, newSegment));
     return switch (line) {
-      case CAN_WAIT -> capacity() - slot - (isInDemand() ? 1 : 2) * step();
-      case ROWS -> capacity() - slot - step();
-      case TOMBSTONES -> capacity() - slot - step() / 2;
+      case CAN_WAIT -> capacity() - slot - (isInDemand() ? 1 : 2) * step() - wakeRoom;
+      case ROWS -> capacity() - slot - step() - wakeRoom;
+      case TOMBSTONES -> capacity() - slot - step() / 2 - wakeRoom;
       case DELETES -> capacity() - slot;
       case USUAL_SLOT -> capacity() - step();
       case BUDGET -> capacity();
@@ -172,9 +182,42 @@ public final class Ledger {
 
   /** What optional claims may still take. While it is negative, they are evicted. */
   public long spare() {
-    return Math.min(line(Line.ROWS, 0), capacity() - waitlist.beside())
-        - total.kept()
-        - total.optional();
+    return Math.min(roomToWake(0), capacity() - waitlist.beside() - total.kept()) - evictable();
+  }
+
+  /** What on-demand copies may take, with nothing else that is optional beside them. */
+  public long roomToWake(long newSegment) {
+    return room(Line.ROWS, newSegment) + wakeRoom;
+  }
+
+  /**
+   * What all optional claims take. An on-demand copy counts with every saved write, loaded or not.
+   */
+  public long evictable() {
+    return total.optional() - awake.steady() + awake.kept();
+  }
+
+  /** The part of {@link #evictable} that on-demand collections would free by sleeping. */
+  public long awakeBytes() {
+    return awake.kept();
+  }
+
+  /** Their copies, each of which would free what its own share calls kept. */
+  public Set<ReplicaState> onDemand() {
+    return Collections.unmodifiableSet(onDemand);
+  }
+
+  public long wakeRoom() {
+    return wakeRoom;
+  }
+
+  void wakeRoom(long bytes) {
+    wakeRoom = bytes;
+  }
+
+  /** The least that a draft or a copy for heat lacks here for good, or 0. */
+  public long optionalLack() {
+    return waitlist.leastOptionalLack();
   }
 
   /**
@@ -182,15 +225,26 @@ public final class Ledger {
    * its whole load to pass through the budget.
    */
   long lack(Claim claim) {
-    long line = line(claim.line(), claim.largestSegment());
+    return lack(claim, Share.NONE, claim.kind() == Claim.Kind.OPTIONAL);
+  }
+
+  /** The same for a replica's claim. An on-demand copy can displace any other, but not itself. */
+  long lack(Claim claim, ReplicaState of) {
+    return onDemand.contains(of) ? lack(claim, of.share(), true) : lack(claim);
+  }
+
+  private long lack(Claim claim, Share own, boolean evictable) {
+    long line =
+        line(claim.line(), claim.largestSegment())
+            + (evictable && claim.line().compareTo(Line.DELETES) < 0 ? wakeRoom : 0);
     long room =
         switch (claim.kind()) {
           // It was charged when it was saved, so it lacks room only if that has since shrunk.
-          case KEPT -> line - staying();
-          case PASSING -> line - total.kept();
-          case OPTIONAL -> Math.min(spare(), line - total.kept() - total.optional());
+          case KEPT -> line - staying() - own.steady();
+          case PASSING -> line - total.kept() - own.kept();
+          case OPTIONAL -> Math.min(spare(), line - total.kept() - evictable());
         };
-    long others = claim.kind() == Claim.Kind.OPTIONAL ? total.steady() : staying();
+    long others = claim.kind() == Claim.Kind.OPTIONAL ? total.steady() : staying() + own.steady();
     long toStay = claim.growth() <= 0 ? 0 : claim.growth() - room;
     long toPass =
         claim.load() <= Math.max(0, claim.growth()) ? 0 : claim.load() + others - capacity();
@@ -245,15 +299,34 @@ public final class Ledger {
     long spare = spare();
     waitlist.add(waiter);
     waiter.replica().waitsForRoom(true);
+    if (waiter.lasting() && waiter.isOptional() && !onDemand.isEmpty()) {
+      planner.agenda().addCrowded(node);
+    }
     evictIfBelow(spare);
   }
 
   /** A write found no room here, so the node's collections are to compact whatever they can. */
   void refused() {
     if (!isInDemand()) {
+      refusedBytes = 0;
       node.wakeCollections();
     }
     demandUntil = planner.now() + DEMAND_MS;
+  }
+
+  /** The same for a write of so many bytes. */
+  void refused(long bytes, Intake intake) {
+    if (intake == Intake.ROWS) {
+      refused();
+    } else {
+      refusedDeletes();
+    }
+    refusedBytes = Math.max(refusedBytes, bytes);
+  }
+
+  /** The largest write that was lately refused here, or 0. */
+  long refusedBytes() {
+    return isInDemand() ? refusedBytes : 0;
   }
 
   /** Deletes found no room here, so the least waste is worth a rewrite. */
@@ -317,17 +390,30 @@ public final class Ledger {
   /** Replaces one replica's share, and wakes those for whom that changes something. */
   void book(ReplicaState replica, Share share, long largestSegment) {
     Share old = replica.share();
-    if (share.equals(old) && largestSegment <= step() && oversize.isEmpty()) {
+    boolean sleeps =
+        replica.collection().state().spec().onDemand()
+            && (share.kept() > 0 || !replica.askedShards().isEmpty());
+    if (share.equals(old)
+        && sleeps == onDemand.contains(replica)
+        && largestSegment <= step()
+        && oversize.isEmpty()) {
       return;
     }
     long spare = spare();
+    count(replica, -1);
     replica.booked(share);
-    if (largestSegment > step()) {
+    if (sleeps) {
+      onDemand.add(replica);
+    } else {
+      onDemand.remove(replica);
+    }
+    count(replica, 1);
+    if (largestSegment > step() && !sleeps) {
       oversize.put(replica, largestSegment);
     } else {
       oversize.remove(replica);
     }
-    total = total.plus(share, 1).plus(old, -1);
+
     noteDebt();
     if (share.optional() > 0) {
       optional.add(replica);
@@ -340,13 +426,37 @@ public final class Ledger {
     evictIfBelow(spare);
   }
 
+  void close(ReplicaState replica) {
+    book(replica, Share.NONE, 0);
+    onDemand.remove(replica);
+  }
+
+  private void count(ReplicaState replica, int sign) {
+    total = total.plus(counted(replica), sign);
+    awake = onDemand.contains(replica) ? awake.plus(replica.share(), sign) : awake;
+  }
+
+  /** To every claim but its own, an on-demand copy is optional. */
+  private Share counted(ReplicaState replica) {
+    Share its = replica.share();
+    return onDemand.contains(replica)
+        ? new Share(its.held(), its.staged(), its.steady(), its.steady(), 0, 0, 0, 0)
+        : its;
+  }
+
   /** Adds to one replica's share, until it is next booked. */
   void add(ReplicaState replica, Share more) {
     book(replica, replica.share().plus(more, 1), oversize.getOrDefault(replica, 0L));
   }
 
-  /** Wakes the optional replicas, newest first. Each goes unless enough have gone before it. */
+  /**
+   * Has on-demand collections put to sleep, and then gives the other optional replicas a pass,
+   * newest first. Each goes unless enough have gone before it.
+   */
   private void evictIfBelow(long spareBefore) {
+    if (!onDemand.isEmpty() && spare() < Math.min(0, spareBefore)) {
+      planner.agenda().addCrowded(node);
+    }
     if (!optional.isEmpty() && spare() < Math.min(0, spareBefore)) {
       optional.reversed().forEach(replica -> replica.collection().wake());
     }
@@ -410,9 +520,7 @@ public final class Ledger {
 
   void checkInvariants() {
     Share sum =
-        node.replicas().stream()
-            .map(ReplicaState::share)
-            .reduce(Share.NONE, (a, b) -> a.plus(b, 1));
+        node.replicas().stream().map(this::counted).reduce(Share.NONE, (a, b) -> a.plus(b, 1));
     Invariant.check(sum.equals(total), "a ledger's total is the sum over its node's replicas");
   }
 }

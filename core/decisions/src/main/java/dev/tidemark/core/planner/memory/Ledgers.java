@@ -9,8 +9,15 @@ public final class Ledgers {
   private final PlannerState planner;
   private final ByNode<Ledger> ledgers = new ByNode<>();
 
+  private final WakeRoom wakeRoom;
+
   public Ledgers(PlannerState planner) {
     this.planner = planner;
+    wakeRoom = new WakeRoom(planner, this::of);
+  }
+
+  public WakeRoom wakeRoom() {
+    return wakeRoom;
   }
 
   public Ledger of(NodeState node) {
@@ -27,6 +34,7 @@ public final class Ledgers {
   }
 
   public void tick() {
+    wakeRoom.tick();
     ledgers.values().forEach(Ledger::tick);
   }
 }

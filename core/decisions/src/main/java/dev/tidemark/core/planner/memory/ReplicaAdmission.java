@@ -132,7 +132,7 @@ public final class ReplicaAdmission {
     Claim claim = only ? claimOfOnlyCopy(replica, copy, giveWay) : claimOfOtherCopy(replica, copy);
     // What its collection holds in passing will go by itself. Moving the copy for that would only
     // make it start again elsewhere, for ever (ReservationsTest).
-    long lack = ledger.lack(claim.withLoad(0));
+    long lack = ledger.lack(claim.withLoad(0), replica);
     boolean lasting = lack > 0;
     if (!lasting) {
       claim = claim.withLoad(loadOf(replica, copy));
@@ -161,7 +161,7 @@ public final class ReplicaAdmission {
   private Claim claimOfOnlyCopy(ReplicaState replica, Copy copy, Runnable giveWay) {
     Ledger ledger = ledgers.of(replica.node());
     Claim claim = claim(replica, copy, lineOf(replica, copy)).withLoad(loadOf(replica, copy));
-    if (ledger.lack(claim) == 0 && ledger.delay(claim, 0) == 0) {
+    if (ledger.lack(claim, replica) == 0 && ledger.delay(claim, 0) == 0) {
       return claim;
     }
     giveWay.run();

@@ -254,7 +254,7 @@ public final class Reservations {
   private long awaitRoom(Waiting change, Map<ReplicaState, Claim> claims) {
     long most = 0;
     for (Map.Entry<ReplicaState, Claim> each : claims.entrySet()) {
-      long lack = ledgers.of(each.getKey().node()).lack(each.getValue());
+      long lack = ledgers.of(each.getKey().node()).lack(each.getValue(), each.getKey());
       if (lack > 0) {
         most = Math.max(most, lack);
         await(change, each.getKey(), each.getValue(), lack, true);

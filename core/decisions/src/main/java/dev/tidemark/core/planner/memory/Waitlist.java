@@ -68,6 +68,14 @@ public final class Waitlist {
                 : 0);
   }
 
+  long leastOptionalLack() {
+    return waiters.stream()
+        .filter(waiter -> waiter.lasting() && waiter.isOptional())
+        .mapToLong(Shortage::bytes)
+        .min()
+        .orElse(0);
+  }
+
   /** Whether a copy of this collection lacks room here for good. */
   boolean lacksCopyOf(ReplicaSet collection) {
     return most(

@@ -12,6 +12,7 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ public final class WriteAdmission {
 
   /** Stands for the keys of a publish or rollback, since no write has an empty one. */
   private static final List<String> SWITCH = List.of("");
+
+  private static final String CANNOT_WAKE =
+      "with these rows the collection could not wake beside those that stay in memory";
 
   /** A write or a switch that found no room. */
   private record Refused(List<String> keys, Demand demand, Intake intake, long until) {}
@@ -58,6 +62,9 @@ public final class WriteAdmission {
    */
   public void admit(List<String> keys, List<Content> contents, Intake intake) {
     requireRoom(keys, contents, intake);
+    if (isOnDemand()) {
+      ledgers.wakeRoom().keep(needWith(contents));
+    }
     if (!refused.isEmpty()) {
       // This may be one of them under a new key, which would then weigh twice (sim HeatTest).
       long saved = charge(demandOf(contents));
@@ -92,12 +99,11 @@ public final class WriteAdmission {
     if (!refused.isEmpty()) {
       refused.removeIf(each -> each.keys().equals(keys));
     }
-    if (!collection.isCoveredBy(collection.placement().following())) {
+    if (!isOnDemand() && !collection.isCoveredBy(collection.placement().following())) {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE, collection.name() + " is still being placed on nodes");
     }
-    String lack =
-        lack(contents, intake, intake == Intake.ROWS ? Ledger::refused : Ledger::refusedDeletes);
+    String lack = lack(contents, intake, (ledger, bytes) -> ledger.refused(bytes, intake));
     if (lack != null) {
       remember(keys, demandOf(contents), intake);
       throw new TidemarkException(
@@ -139,17 +145,21 @@ public final class WriteAdmission {
 
   /** Which node would lack the room for these rows now, and how much. It changes nothing. */
   public @Nullable String lack(List<Content> contents, Intake intake) {
-    return lack(contents, intake, _ -> {});
+    return lack(contents, intake, (_, _) -> {});
   }
 
   /** The ledgers of all those nodes. */
   public List<Ledger> lacking(List<Content> contents, Intake intake) {
     var full = new ArrayList<Ledger>();
-    lack(contents, intake, full::add);
+    lack(contents, intake, (ledger, _) -> full.add(ledger));
     return full;
   }
 
-  private @Nullable String lack(List<Content> contents, Intake intake, Consumer<Ledger> full) {
+  private @Nullable String lack(
+      List<Content> contents, Intake intake, ObjLongConsumer<Ledger> full) {
+    if (isOnDemand()) {
+      return ledgers.wakeRoom().allows(needWith(contents), intake) ? null : CANNOT_WAKE;
+    }
     String lack = null;
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
@@ -170,11 +180,61 @@ public final class WriteAdmission {
       }
       long missing = bytes - ledger.roomFor(intake, largest);
       if (missing > 0 && counts(replica.node())) {
-        full.accept(ledger);
+        full.accept(ledger, bytes);
         lack = "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
       }
     }
     return lack;
+  }
+
+  private boolean isOnDemand() {
+    return collection.state().spec().onDemand();
+  }
+
+  private Need needWith(List<Content> contents) {
+    return footprint
+        .toWake()
+        .plus(
+            shards ->
+                Footprint.charge(contents, footprint.inNewestSpec(shards))
+                    + footprint.patchRoom(contents, shards),
+            contents.stream().mapToLong(Content::charge).max().orElse(0));
+  }
+
+  /** Keeps the room to wake with one more tail entry, if it needs any. False if there is none. */
+  public boolean keepsWakeRoomFor(TailEntry entry) {
+    return !isOnDemand()
+        || keepsWakeRoom(
+            footprint.toWake().plus(shards -> footprint.tail().added(entry, shards), 0),
+            Intake.ROWS);
+  }
+
+  /** The same for a replacement that is to become current without a node. */
+  public boolean keepsWakeRoomFor(Waiting replacement) {
+    ShardSet all = collection.allShards();
+    return !grows(replacement)
+        || keepsWakeRoom(
+            footprint
+                .toWake()
+                .plus(
+                    shards -> footprint.growth(replacement, shards),
+                    Footprint.largest(replacement.added(), all)),
+            Intake.TOMBSTONES);
+  }
+
+  /** Whether a replacement takes more than it frees. The rows of patches have room of their own. */
+  public boolean grows(Waiting replacement) {
+    ShardSet all = collection.allShards();
+    return footprint.growth(replacement, all)
+        > (replacement instanceof Waiting.Swap ? 0 : footprint.storedPatchRoom(all));
+  }
+
+  private boolean keepsWakeRoom(Need need, Intake intake) {
+    boolean allowed = ledgers.wakeRoom().allows(need, intake);
+    if (allowed) {
+      ledgers.wakeRoom().keep(need);
+    }
+    return allowed;
   }
 
   /**
@@ -284,6 +344,10 @@ public final class WriteAdmission {
    */
   public void admitEdition(Waiting.Seal edition) {
     refused.removeIf(each -> each.keys().equals(SWITCH));
+    if (isOnDemand()) {
+      requireWakeRoom(edition);
+      return;
+    }
     String lack = null;
     long bytesPerShard = 0;
     KeptShards kept = KeptShards.of(collection);
@@ -317,6 +381,22 @@ public final class WriteAdmission {
           lack
               + " to load these rows beside the ones that they replace; compactions and moves are"
               + " making what room they can. If this lasts, add a node, or give it a larger budget");
+    }
+  }
+
+  /**
+   * One that cannot be loaded beside current puts its collection to sleep, and is served from
+   * there.
+   */
+  private void requireWakeRoom(Waiting.Seal edition) {
+    var need =
+        new Need(
+            collection.state().spec(),
+            edition::chargeFor,
+            Footprint.largest(edition.segments(), ShardSet.all(ShardSet.MAX_SHARDS)));
+    if (need.whole() > footprint.toWake().whole() && !keepsWakeRoom(need, Intake.ROWS)) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM, CANNOT_WAKE + "; add a node, or give the nodes a larger budget");
     }
   }
 }

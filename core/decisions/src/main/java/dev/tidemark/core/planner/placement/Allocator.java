@@ -100,7 +100,11 @@ public final class Allocator {
     for (int replicas = 0; !changed.isEmpty() && replicas < MAX_BRIEFED; ) {
       CollectionRuntime runtime = changed.removeFirst();
       replicas += Math.max(1, runtime.replicas().replicas().size());
-      views.add(view(runtime));
+      if (runtime.state().isAsleep()) {
+        forget(runtime); // It is placed by its wake.
+      } else {
+        views.add(view(runtime));
+      }
     }
     // Busy collections could keep changing for ever, so a search waits only for those that had
     // changed when its first briefing was made.
@@ -139,14 +143,15 @@ public final class Allocator {
         node.downMs(planner.now()),
         handover.isLost(node),
         ledger.line(Ledger.Line.ROWS, 0),
-        ledger.line(Ledger.Line.USUAL_SLOT, 0) - ledger.step(),
-        ledger.comfortable(),
+        ledger.line(Ledger.Line.USUAL_SLOT, 0) - ledger.step() - ledger.wakeRoom(),
+        ledger.comfortable() - ledger.wakeRoom(),
         ledger.step(),
         ledger.total().firm(),
         ledger.lacking(),
         ledger.stuckMs() >= STUCK_MS && ledger.isCornered(),
         node.heat(),
-        node.load());
+        node.load(),
+        ledger.wakeRoom());
   }
 
   private Briefing.CollectionView view(CollectionRuntime runtime) {
@@ -157,7 +162,8 @@ public final class Allocator {
       Shortage shortage = runtime.admission().shortageOf(copy);
       if (shortage != null
           && shortage.lasting()
-          && (shortage.isOptional() || shortage.waitedMs() >= CRAMPED_MS)) {
+          && ((shortage.isOptional() && ledgers.of(replica.node()).onDemand().isEmpty())
+              || shortage.waitedMs() >= CRAMPED_MS)) {
         troubles.put(copy, Briefing.Trouble.CRAMPED);
       } else if (replica.isStalled()) {
         boolean failing = replica.stalledMs() >= planner.settings().replaceAfterMs();
@@ -223,7 +229,10 @@ public final class Allocator {
     Ledger ledger = ledgers.of(node);
     return overdraws
         || bytes == 0
-        || bytes <= ledger.line(Ledger.Line.ROWS, 0) - ledger.total().firm();
+        || bytes
+            <= ledger.line(Ledger.Line.ROWS, 0)
+                + (collection.maySleep() ? ledger.wakeRoom() : 0)
+                - ledger.total().firm();
   }
 
   private void take(String name, Advice.Verdict verdict) {

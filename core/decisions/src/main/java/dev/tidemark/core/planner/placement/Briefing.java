@@ -29,6 +29,7 @@ record Briefing(
    * @param lacking the most that a waiting change or copy lacks there for good
    * @param cornered whether it has long lacked room for a shard's only copy, or for any compaction
    * @param heat by collection, the CPU microseconds a second that its searches take
+   * @param wakeRoom what its lines are lowered by, for all but on-demand collections
    */
   record NodeView(
       NodeInfo info,
@@ -44,7 +45,8 @@ record Briefing(
       long lacking,
       boolean cornered,
       Map<String, Long> heat,
-      double load) {}
+      double load,
+      long wakeRoom) {}
 
   /**
    * One collection.

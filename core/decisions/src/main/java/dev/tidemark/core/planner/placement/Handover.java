@@ -140,7 +140,9 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers, Absent
       wanted.serving().forEach(copy -> draft.replicas().on(planner.node(copy.node())));
       place(draft, wanted);
     }
-    draft.replicas().wakeAtNextTick();
+    if (!draft.replicas().isAsleep()) {
+      draft.replicas().wakeAtNextTick();
+    }
   }
 
   /** Whether as many serving copies of its shards are ready as can be waited for. */

@@ -53,6 +53,9 @@ final class MoveRules {
   }
 
   private long room(NodePlan node, Room room) {
+    if (collection.spec().onDemand()) {
+      return Room.NEEDED.on(node) + node.view().wakeRoom(); // Others sleep to make that room.
+    }
     return firstRoom == null ? room.on(node) : firstRoom.applyAsLong(node);
   }
 

@@ -187,6 +187,9 @@ final class MoveSearch {
   }
 
   private void addNode(Cost change, NodePlan node, ShardSet after) {
+    if (collection.spec().onDemand()) {
+      return; // No node keeps its bytes.
+    }
     long bytes = rules.weigh(after) - rules.weigh(collection.servedOn(node));
     change.addNode(node, bytes, node.slotGrowth(collection, after));
   }

@@ -106,8 +106,9 @@ final class NodePlan {
     return view.usualLine() - (slot() - view.step());
   }
 
+  /** Those that it keeps. An on-demand collection is never moved for room: it sleeps. */
   List<CollectionPlan> collections() {
-    return List.copyOf(bookings.keySet());
+    return bookings.keySet().stream().filter(it -> !it.spec().onDemand()).toList();
   }
 
   int collectionCount() {
@@ -175,7 +176,7 @@ final class NodePlan {
   /** The bytes of extra shards beside ones that were asked for, which are kept until dropped. */
   long surplus() {
     long bytes = 0;
-    for (CollectionPlan each : bookings.keySet()) {
+    for (CollectionPlan each : collections()) {
       ShardSet asked = each.askedOn(this);
       ShardSet served = each.servedOn(this);
       bytes += asked.isEmpty() || served.equals(asked) ? 0 : each.saved(served) - each.saved(asked);
@@ -186,7 +187,7 @@ final class NodePlan {
   /** The bytes of the shards that were asked for here, and are in sync elsewhere too. */
   long secondCopies() {
     long bytes = 0;
-    for (CollectionPlan each : bookings.keySet()) {
+    for (CollectionPlan each : collections()) {
       ShardSet asked = each.askedOn(this);
       bytes += each.saved(asked) - each.saved(asked.minus(each.inSyncBeside(this)));
     }

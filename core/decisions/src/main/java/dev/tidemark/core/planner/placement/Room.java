@@ -23,7 +23,8 @@ enum Room {
       case OPTIONAL -> CAN_WAIT.on(node) - node.total().extra();
       case CAN_WAIT -> NEEDED.on(node) - node.view().step() - node.total().expected();
       case NEEDED -> Math.min(node.view().line(), node.line()) - node.kept();
-      case ONLY_COPY -> node.view().usualLine() - node.kept() + node.secondCopies();
+      case ONLY_COPY ->
+          node.view().usualLine() - node.kept() + node.secondCopies() + node.view().wakeRoom();
     };
   }
 

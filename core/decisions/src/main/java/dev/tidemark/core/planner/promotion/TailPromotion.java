@@ -56,6 +56,7 @@ public final class TailPromotion {
   /** To be called when entries may have left the tail before they were served. */
   public void abandonIfReplaced() {
     Tail tail = collection.state().tail();
+    next = Math.max(next, tail.length()); // A sleeper's lengths are served without a next.
     if (next > tail.length() && (!tail.all().has(next) || firstWaitingSeal() <= next)) {
       next = tail.length();
       collection.replicas().forEach(ReplicaState::restartFeed);

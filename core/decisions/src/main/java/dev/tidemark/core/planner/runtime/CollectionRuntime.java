@@ -15,6 +15,7 @@ import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.ReplicaAdmission;
 import dev.tidemark.core.planner.memory.Reservations;
+import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.memory.TailAdmission;
 import dev.tidemark.core.planner.memory.WriteAdmission;
 import dev.tidemark.core.planner.promotion.Losses;
@@ -44,7 +45,8 @@ public record CollectionRuntime(
     Barrier barrier,
     Compaction compaction,
     CollectionJobs jobs,
-    DropGuard dropGuard) {
+    DropGuard dropGuard,
+    Unloaded unloaded) {
 
   static CollectionRuntime of(
       PlannerState planner, String name, Ledgers ledgers, RouteIds routes, Workers workers) {
@@ -59,11 +61,21 @@ public record CollectionRuntime(
     var compaction =
         new Compaction(
             planner, replicas, reservations, losses, ledgers, writes, workers::buildableBytes);
+    var admission = new ReplicaAdmission(replicas, reservations, accounts, ledgers);
+    var jobs =
+        new CollectionJobs(
+            planner,
+            replicas,
+            compaction,
+            reservations,
+            losses,
+            workers,
+            new Flushes(planner, replicas, compaction, reservations.footprint(), ledgers));
     return new CollectionRuntime(
         replicas,
         reservations,
         accounts,
-        new ReplicaAdmission(replicas, reservations, accounts, ledgers),
+        admission,
         writes,
         new WriteGate(
             replicas,
@@ -75,15 +87,17 @@ public record CollectionRuntime(
         losses,
         barrier,
         compaction,
-        new CollectionJobs(
-            planner,
+        jobs,
+        new DropGuard(planner, replicas.state()),
+        new Unloaded(
             replicas,
-            compaction,
+            planner.settings(),
             reservations,
-            losses,
-            workers,
-            new Flushes(planner, replicas, compaction, reservations.footprint(), ledgers)),
-        new DropGuard(planner, replicas.state()));
+            admission,
+            writes,
+            promotion,
+            compaction,
+            jobs));
   }
 
   /**
@@ -96,6 +110,10 @@ public record CollectionRuntime(
     accounts.stopWaiting();
     reservations.reset();
     boolean serving = admission.admit(this::giveWay);
+    if (replicas.isAsleep()) {
+      giveWay();
+      serving = false;
+    }
     lengths.abandonIfReplaced();
     losses.handle();
     losses.discardOvertaken();
@@ -106,8 +124,28 @@ public record CollectionRuntime(
     if (serving) {
       promotion.choose();
     }
-
+    unloaded.advance();
+    if (replicas.isWaking() && canAnswer()) {
+      replicas.woke();
+    }
     hold();
+  }
+
+  /**
+   * An engine's own seals have waited for the wake, which ends without them only if they are stuck.
+   */
+  private boolean canAnswer() {
+    return replicas.isCoveredBy(ReplicaState::isInSync)
+        && (!state().spec().opaque()
+            || state().current().through() >= replicas.wakesThrough()
+            || isStuck());
+  }
+
+  /** Whether a load fails or hangs, or a change lacks room that will not come by itself. */
+  public boolean isStuck() {
+    Shortage shortage = reservations.shortage();
+    return (shortage != null && shortage.lasting())
+        || replicas.replicas().stream().anyMatch(replica -> !replica.troubles().isEmpty());
   }
 
   private void hold() {
@@ -160,7 +198,7 @@ public record CollectionRuntime(
         holding.rows().forEach(rows -> replicas.ignoredLines().reported(rows.ignored()));
       }
     }
-    if (replicas.isAwake()) {
+    if (replicas.isDue()) {
       return;
     }
     if (last == null

@@ -92,7 +92,8 @@ public final class WriteGate {
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
   public boolean admit(String key, TailEntry entry, boolean onlyDeletes) {
-    if (!onlyDeletes && quota.needsExactSize(() -> tail.chargeOf(entry))) {
+    if ((!onlyDeletes && quota.needsExactSize(() -> tail.chargeOf(entry)))
+        || !room.keepsWakeRoomFor(entry)) {
       return false;
     }
     if (last == null

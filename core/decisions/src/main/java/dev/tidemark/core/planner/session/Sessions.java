@@ -192,7 +192,7 @@ public final class Sessions {
       if (runtime != null) {
         ReplicaState replica = runtime.replicas().on(node);
         runtime.reported(replica, holding);
-        if (!runtime.replicas().isAwake() && runtime.barrier().mayOffer(replica)) {
+        if (!runtime.replicas().isDue() && runtime.barrier().mayOffer(replica)) {
           singles.add(replica);
         }
       }

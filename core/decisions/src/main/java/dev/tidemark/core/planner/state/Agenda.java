@@ -3,7 +3,9 @@ package dev.tidemark.core.planner.state;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,17 @@ public final class Agenda {
   private final Deque<ReplicaSet> ticked = new ArrayDeque<>();
   private final Deque<ReplicaSet> nextTick = new ArrayDeque<>();
 
+  private final SequencedSet<NodeState> crowded = new LinkedHashSet<>();
   private long turns;
+
+  /** Notes that a node's on-demand collections are in the way of some claim. */
+  public void addCrowded(NodeState node) {
+    crowded.add(node);
+  }
+
+  public @Nullable NodeState pollCrowded() {
+    return crowded.isEmpty() ? null : crowded.removeFirst();
+  }
 
   void add(ReplicaSet collection) {
     if (collection.passedInTurn == turns && collection.passes >= MAX_PASSES) {

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ public final class ReplicaSet {
 
   private boolean dropped;
 
+  /** While it {@link #isWaking}, the last write that was saved before that. Otherwise -1. */
+  private long wakesThrough = -1;
+
   /**
    * Whether the {@link Agenda} has it for this turn, for when its pace allows, and for the next
    * tick.
@@ -82,6 +86,7 @@ public final class ReplicaSet {
         .tail()
         .unserved()
         .forEach(entry -> appended.add(new Appended(entry.change(), planner.now())));
+    beginWaking();
     awaitCommit();
   }
 
@@ -110,6 +115,9 @@ public final class ReplicaSet {
               each -> each.setActive(Placement.scaled(each.active(), shards, allShards.size())));
     }
     backlog = null;
+    if (before.placement().following().isEmpty() != placement().following().isEmpty()) {
+      beginWaking();
+    }
     if (state.counters().seal() > lastChange
         || record instanceof CatalogRecord.Redefined
         || record instanceof CatalogRecord.RewriteOrdered) {
@@ -264,6 +272,9 @@ public final class ReplicaSet {
 
   /** How long the oldest write that is not yet in service has waited. */
   public long lagMs() {
+    if (isAsleep()) {
+      return 0;
+    }
     for (Waiting change : state.waiting()) {
       if (change instanceof Waiting.Seal) {
         return Math.max(waitedMs(change), tailLagMs());
@@ -284,6 +295,42 @@ public final class ReplicaSet {
     return state.draft() != null;
   }
 
+  /** Whether it is on demand, or a draft of a collection that is. */
+  public boolean maySleep() {
+    return owner().spec().onDemand();
+  }
+
+  /** A draft sleeps and wakes with its collection. */
+  public boolean isAsleep() {
+    return placement().following().isEmpty() && owner().isAsleep();
+  }
+
+  private CollectionState owner() {
+    return isDraft() ? planner.catalog().collection(DraftName.owner(name())).orElse(state) : state;
+  }
+
+  /** Whether it has been given copies after a sleep, and they cannot answer yet. */
+  public boolean isWaking() {
+    return wakesThrough >= 0;
+  }
+
+  /** The last write that was saved before it began to wake. */
+  public long wakesThrough() {
+    return wakesThrough;
+  }
+
+  public void woke() {
+    wakesThrough = -1;
+  }
+
+  /** A new planner must assume a wake too. The changes that have slept were waiting for nobody. */
+  private void beginWaking() {
+    wakesThrough = maySleep() && !placement().following().isEmpty() ? state.counters().seal() : -1;
+    if (isWaking()) {
+      savedAt.replaceAll((_, _) -> now());
+    }
+  }
+
   public boolean isDropped() {
     return dropped;
   }
@@ -293,7 +340,7 @@ public final class ReplicaSet {
   }
 
   /** Whether a pass is due in this turn, or as soon as its pace allows. */
-  public boolean isAwake() {
+  public boolean isDue() {
     return awake || paced;
   }
 

@@ -48,7 +48,7 @@ record CollectionProblems(PlannerState planner, CollectionRuntime runtime) {
     Coverage serving = Coverage.of(collection.routable().stream().filter(this::isLive).toList());
     int fewest = serving.fewest(collection.allShards());
     int asked = runtime.state().spec().copies();
-    if (fewest >= asked || collection.isDraft()) {
+    if (fewest >= asked || collection.isDraft() || isAsleepOrLoading()) {
       return Optional.empty();
     }
     int wanted =
@@ -72,6 +72,17 @@ record CollectionProblems(PlannerState planner, CollectionRuntime runtime) {
                 ? "nothing while a copy loads; otherwise start or add a node with room"
                 : "start %s, or add a node with room for a new copy"
                     .formatted(String.join(" and ", down))));
+  }
+
+  /** Some on-demand collection always is, and its copies are not missing. */
+  private boolean isAsleepOrLoading() {
+    ReplicaSet collection = runtime.replicas();
+    List<Copy> live = collection.placement().serving().stream().filter(this::isLive).toList();
+    return collection.isAsleep()
+        || (collection.maySleep()
+            && !runtime.isStuck()
+            && Coverage.of(live).fewest(collection.allShards())
+                >= Math.min(runtime.state().spec().copies(), planner.nodes().size()));
   }
 
   private boolean isLive(Copy copy) {

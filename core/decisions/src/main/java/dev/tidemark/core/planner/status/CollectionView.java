@@ -7,6 +7,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
@@ -87,7 +88,8 @@ public record CollectionView(
         problems,
         RecentFreshness.NONE,
         null,
-        ignoredLines);
+        ignoredLines,
+        spec.onDemand() ? Residency.ON_DEMAND : Residency.MEMORY);
   }
 
   public CollectionStatus status() {
@@ -113,7 +115,8 @@ public record CollectionView(
             (int) indexes().filter(index -> !spec.wants(index)).count(),
             copies,
             entries,
-            ignoredLines)
+            ignoredLines,
+            line.residency())
         .withRows(
             catalog.isWhole(catalog.current()) ? SliceRows.total(catalog.current(), rows) : null)
         .withHealth(spec.quotaBytes(), problems)

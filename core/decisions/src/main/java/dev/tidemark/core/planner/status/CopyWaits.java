@@ -74,8 +74,9 @@ record CopyWaits(CollectionRuntime runtime, Allocator allocator, Findings findin
       } else if (!replica.active().contains(copy)) {
         Shortage shortage = runtime.admission().shortageOf(copy);
         long bytes = shortage == null ? 1 : shortage.bytes();
+        boolean awaitsSleepers = collection.isWaking() && (shortage == null || !shortage.lasting());
         findings.add(
-            Weight.blockingIf(needed),
+            Weight.blockingIf(needed && !awaitsSleepers),
             Cause.MEMORY,
             "node %s lacks %d bytes for its copy of shards %s"
                 .formatted(copy.node(), bytes, copy.shards()),

@@ -24,6 +24,7 @@ import dev.tidemark.model.status.CollectionStatus.CopyState;
 import dev.tidemark.model.status.CollectionStatus.CopyStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.Freshness;
+import dev.tidemark.model.status.State;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,11 @@ public final class Statuses {
     ReplicaSet collection = runtime.replicas();
     List<Crowding> crowding = allocator.crowding(runtime);
     var findings = new Findings();
-    new CopyWaits(runtime, allocator, findings).add(crowding);
+    if (collection.isAsleep()) {
+      new SleepWaits(runtime, ledgers.wakeRoom(), findings).add();
+    } else {
+      new CopyWaits(runtime, allocator, findings).add(crowding);
+    }
     new Waits(runtime, !workers.ids().isEmpty(), findings).add();
     new BarrierWaits(runtime, sessions, findings).add();
     var copies = new ArrayList<CopyStatus>();
@@ -83,7 +88,7 @@ public final class Statuses {
     Entries.among(live, NodeState::isUnready).forEach(node -> entries.add(node.info().url()));
     return new CollectionView(
         runtime.state(),
-        findings.state(),
+        collection.isAsleep() && findings.blocked() == null ? State.ASLEEP : findings.state(),
         findings.blocked(),
         findings.all(),
         new CollectionProblems(planner, runtime).find(findings.blocked()),

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.status;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
@@ -49,13 +50,21 @@ final class Takeover {
     var addedCores = new HashMap<String, Double>();
     for (CellView.Node node : stopping) {
       for (CollectionView collection : heldBy(node)) {
-        if (!collection.isDraft() && !handOn(collection, node, ids, addedCores)) {
+        if (needsHeir(collection, node) && !handOn(collection, node, ids, addedCores)) {
           return false;
         }
       }
     }
     return addedCores.entrySet().stream()
         .allMatch(each -> each.getValue() <= spareCores(node(each.getKey()).orElseThrow()));
+  }
+
+  /** An on-demand collection that nobody searches there would simply wake elsewhere. */
+  private static boolean needsHeir(CollectionView collection, CellView.Node node) {
+    CollectionState state = collection.catalog();
+    return state.spec().onDemand()
+        ? !state.isAsleep() && node.heat().containsKey(state.spec().name())
+        : !collection.isDraft();
   }
 
   /**

@@ -39,8 +39,10 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
         .limit(Findings.MAX_LISTED)
         .forEach(each -> lost(each.getKey(), each.getValue()));
     runtime.replicas().replicas().forEach(this::stalled);
-    memory();
-    loads();
+    if (!runtime.replicas().isAsleep()) {
+      memory();
+      loads();
+    }
     jobs();
     draft();
   }

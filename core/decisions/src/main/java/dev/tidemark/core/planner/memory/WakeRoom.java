@@ -1,0 +1,234 @@
+package dev.tidemark.core.planner.memory;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps room on some nodes into which any one on-demand collection fits, so that whatever was
+ * acknowledged can be woken. It lowers those nodes' lines for all that is kept. It is not idle
+ * memory, since optional claims use it meanwhile.
+ *
+ * <p>The room grows with the write that needs it. It shrinks, and goes to the emptiest nodes, when
+ * it is next planned. Each node's part is a step larger than its copy, for the deletes on either
+ * side that may stay.
+ */
+public final class WakeRoom {
+  private static final long PLAN_MS = 500;
+
+  /** Plans are this much further apart for each collection that the last one had to look at. */
+  private static final long MS_PER_COLLECTION = 10;
+
+  /** Bounds a plan's work where capacity has shrunk so far that many collections cannot fit. */
+  private static final int MAX_AFTER_MISFIT = 64;
+
+  /** Among collections of one kind, whole copies of the largest leave room for any other. */
+  private record Kind(@Nullable String engine, int copies) {}
+
+  private record Size(String name, Kind kind, long bytes) {}
+
+  private static final Comparator<Size> LARGEST_FIRST =
+      Comparator.comparingLong(Size::bytes).reversed().thenComparing(Size::name);
+
+  private final PlannerState planner;
+  private final Function<NodeState, Ledger> ledgers;
+  private final Map<String, Size> sizes = new HashMap<>();
+  private final Map<Kind, NavigableSet<Size>> byKind = new LinkedHashMap<>();
+
+  /** The nodes that keep any of the room. */
+  private final Set<Ledger> keeping = new LinkedHashSet<>();
+
+  private long planAt;
+
+  WakeRoom(PlannerState planner, Function<NodeState, Ledger> ledgers) {
+    this.planner = planner;
+    this.ledgers = ledgers;
+    for (CollectionState state : planner.catalog().collections()) {
+      if (state.spec().onDemand()) {
+        note(state.spec(), Footprint.saved(state, state.spec().allShards()));
+      }
+    }
+  }
+
+  /** Whether a collection of this size could wake beside all that is kept. It changes nothing. */
+  boolean allows(Need need, Intake intake) {
+    if (intake == Intake.DELETES || isCovered(need)) {
+      return true;
+    }
+    List<Ledger> nodes = nodesFor(need.spec());
+    ToLongFunction<Ledger> room =
+        node -> room(node, need) + (intake == Intake.ROWS ? 0 : node.step() / 2);
+    return !need.promise(need.copiesOn(nodes), nodes, room).isEmpty();
+  }
+
+  /** Whether it could wake at all, on the nodes that are up or may be back soon. */
+  public boolean hasRoomForOneCopy(Need need) {
+    List<Ledger> nodes =
+        planner.nodes().stream()
+            .filter(node -> (node.isLive() || counts(node)) && node.info().canServe(need.spec()))
+            .map(ledgers)
+            .toList();
+    return !need.promise(1, nodes, node -> node.roomToWake(need.largestSegment())).isEmpty();
+  }
+
+  /** Takes in an on-demand collection's size, and keeps the room for it as far as there is any. */
+  public void keep(Need need) {
+    if (note(need.spec(), need.whole()) && !isCovered(need)) {
+      reserve(need, _ -> 0);
+    }
+  }
+
+  /** For a collection that is dropped, or no longer on demand. */
+  public void forget(String name) {
+    Size old = sizes.remove(name);
+    if (old != null) {
+      Objects.requireNonNull(byKind.get(old.kind())).remove(old);
+    }
+  }
+
+  /** Says whether it has grown. */
+  private boolean note(CollectionSpec spec, long bytes) {
+    var size = new Size(spec.name(), new Kind(spec.engine(), spec.copies()), bytes);
+    Size old = sizes.get(spec.name());
+    if (size.equals(old)) {
+      return false;
+    }
+    forget(spec.name());
+    if (bytes > 0) {
+      sizes.put(spec.name(), size);
+      byKind.computeIfAbsent(size.kind(), _ -> new TreeSet<>(LARGEST_FIRST)).add(size);
+    }
+    return bytes > (old == null || !old.kind().equals(size.kind()) ? 0 : old.bytes());
+  }
+
+  void tick() {
+    if (planner.now() >= planAt) {
+      plan();
+    }
+  }
+
+  /**
+   * Works the room out afresh, as far as it can out of the way of writes that stay in memory. If
+   * some collection no longer fits, as after the loss of a node, no node gives up what it kept, so
+   * that the collection fits again when the capacity is back.
+   */
+  public void plan() {
+    var before = new LinkedHashMap<Ledger, Long>();
+    keeping.forEach(node -> before.put(node, node.wakeRoom()));
+    planAt = planner.now() + PLAN_MS;
+    if (!planLeaving(node -> node.refusedBytes() + 2 * node.step())
+        && !planLeaving(Ledger::refusedBytes)
+        && !planLeaving(_ -> 0)) {
+      before.forEach(this::raise);
+    }
+  }
+
+  /** Plans as if each node were to keep so much more, and says whether every collection fits. */
+  private boolean planLeaving(ToLongFunction<Ledger> toWriters) {
+    keeping.forEach(node -> node.wakeRoom(0));
+    keeping.clear();
+    boolean allFit = true;
+    int afterMisfit = 0;
+    for (NavigableSet<Size> ofKind : byKind.values()) {
+      for (Size size : ofKind) {
+        planAt += MS_PER_COLLECTION;
+        Need need = needOf(size);
+        allFit &= isCovered(need) || reserve(need, toWriters);
+        if (isCovered(new Need(need.spec(), _ -> size.bytes(), largestPossible(need)))
+            || (!allFit && ++afterMisfit > MAX_AFTER_MISFIT)) {
+          break;
+        }
+      }
+    }
+    return allFit;
+  }
+
+  /** An engine's own file may be all of a smaller collection. Ours are cut to fit any slot. */
+  private static long largestPossible(Need need) {
+    return need.spec().opaque() ? need.whole() : need.largestSegment();
+  }
+
+  /** What the catalog alone does not show, such as the rows of patches, may be in any shard. */
+  private Need needOf(Size size) {
+    CollectionState state = planner.catalog().collection(size.name()).orElseThrow();
+    ShardSet all = state.spec().allShards();
+    long unlisted = Math.max(0, size.bytes() - Footprint.saved(state, all));
+    return new Need(
+        state.spec(),
+        shards -> Footprint.saved(state, shards) + unlisted,
+        Footprint.largestSaved(state));
+  }
+
+  private boolean isCovered(Need need) {
+    List<Ledger> nodes =
+        keeping.stream()
+            .filter(it -> counts(it.node()) && it.node().info().canServe(need.spec()))
+            .toList();
+    int copies =
+        need.copiesOn(nodes.size() >= need.spec().copies() ? nodes : nodesFor(need.spec()));
+    ToLongFunction<Ledger> kept =
+        node -> room(node, need) - Math.max(0, node.room(Ledger.Line.ROWS, 0));
+    return !need.promise(copies, nodes, kept).isEmpty();
+  }
+
+  private boolean reserve(Need need, ToLongFunction<Ledger> toWriters) {
+    List<Ledger> nodes =
+        nodesFor(need.spec()).stream()
+            .sorted(Comparator.comparingLong(node -> -node.roomToWake(0)))
+            .toList();
+    List<Copy> copies =
+        need.promise(
+            need.copiesOn(nodes), nodes, node -> room(node, need) - toWriters.applyAsLong(node));
+    for (Copy copy : copies) {
+      Ledger node = ledgers.apply(planner.node(copy.node()));
+      raise(node, need.of(copy.shards()) + node.roomToWake(0) - room(node, need));
+    }
+    return !copies.isEmpty();
+  }
+
+  private void raise(Ledger node, long bytes) {
+    node.wakeRoom(Math.max(node.wakeRoom(), bytes));
+    keeping.add(node);
+  }
+
+  private static long room(Ledger node, Need need) {
+    return node.roomToWake(need.largestSegment()) - node.step();
+  }
+
+  /** The nodes that are expected to stay, or all that could serve it if none is. */
+  private List<Ledger> nodesFor(CollectionSpec spec) {
+    List<NodeState> able =
+        planner.nodes().stream().filter(node -> node.info().canServe(spec)).toList();
+    List<NodeState> staying = able.stream().filter(this::counts).toList();
+    return (staying.isEmpty() ? able : staying).stream().map(ledgers).toList();
+  }
+
+  private boolean counts(NodeState node) {
+    return !node.isDraining() && node.downMs(planner.now()) < planner.settings().replaceAfterMs();
+  }
+
+  /** The largest segment that enlarges no node's slot, wherever its collection wakes. */
+  public long segmentCap() {
+    long cap = Long.MAX_VALUE;
+    for (NodeState node : planner.nodes()) {
+      cap = Math.min(cap, ledgers.apply(node).step());
+    }
+    return cap;
+  }
+}

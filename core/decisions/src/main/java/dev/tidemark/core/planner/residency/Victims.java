@@ -1,0 +1,82 @@
+package dev.tidemark.core.planner.residency;
+
+import dev.tidemark.core.planner.memory.Ledger;
+import dev.tidemark.core.planner.state.ByNode;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the on-demand copies that a node can best do without: the idle ones first, and each kind
+ * by rank.
+ */
+final class Victims {
+  /** A node's order stands for a millisecond for each so many copies, which bounds its cost. */
+  private static final int COPIES_PER_MS = 20;
+
+  /** Some copies, and what their collections would free on that node by sleeping. */
+  record Choice(List<ReplicaState> copies, long bytes) {}
+
+  private record Ranked(ReplicaState copy, Uses.Use use, boolean inUse, long rank) {}
+
+  private record Order(List<Ranked> copies, long until) {}
+
+  private final PlannerState planner;
+  private final Uses uses;
+  private final Predicate<ReplicaSet> isHeld;
+  private final ByNode<Order> orders = new ByNode<>();
+
+  Victims(PlannerState planner, Uses uses, Predicate<ReplicaSet> isHeld) {
+    this.planner = planner;
+    this.uses = uses;
+    this.isHeld = isHeld;
+  }
+
+  /**
+   * The first that free so many bytes, or as many as there are before one that {@code mayGo}
+   * spares.
+   */
+  Choice toFree(Ledger node, long bytes, Predicate<Uses.Use> mayGo) {
+    var chosen = new ArrayList<ReplicaState>();
+    long freed = 0;
+    for (Iterator<ReplicaState> copies =
+            bytes > 0 ? inOrder(node, mayGo).iterator() : Collections.emptyIterator();
+        freed < bytes && copies.hasNext(); ) {
+      chosen.add(copies.next());
+      freed += chosen.getLast().share().kept();
+    }
+    return new Choice(chosen, freed);
+  }
+
+  /** One that was used since the order was made is passed over. */
+  Stream<ReplicaState> inOrder(Ledger node, Predicate<Uses.Use> mayGo) {
+    return orderOf(node).copies().stream()
+        .filter(it -> it.rank() == it.use().rank() && node.onDemand().contains(it.copy()))
+        .filter(it -> !isHeld.test(it.copy().collection()))
+        .takeWhile(it -> mayGo.test(it.use()))
+        .map(Ranked::copy);
+  }
+
+  private Order orderOf(Ledger node) {
+    long now = planner.now();
+    Order order = orders.get(node.node());
+    if (order == null || now >= order.until()) {
+      var copies = new ArrayList<Ranked>(node.onDemand().size());
+      for (ReplicaState copy : node.onDemand()) {
+        Uses.Use use = uses.of(copy.collection().name());
+        copies.add(new Ranked(copy, use, !use.isIdle(now), use.rank()));
+      }
+      copies.sort(Comparator.comparing(Ranked::inUse).thenComparingLong(Ranked::rank));
+      order = new Order(copies, now + copies.size() / COPIES_PER_MS);
+      orders.put(node.node(), order);
+    }
+    return order;
+  }
+}
