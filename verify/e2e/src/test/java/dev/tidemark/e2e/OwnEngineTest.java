@@ -25,10 +25,13 @@ import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Reindex;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -160,6 +163,23 @@ class OwnEngineTest {
     submit("undone", new Change.Withdraw(change));
     assertThat(sum("undone", seal("undone", segment("undone", 0, 300)))).isEqualTo(321);
     client.admin().drop("undone");
+  }
+
+  @Test
+  void anOnDemandCollectionWakesWithTheSealsThatItSleptThrough() throws IOException {
+    client
+        .admin()
+        .create(
+            "sleeper",
+            CreateRequest.opaque(2, 2, "sum", Map.of()).withResidency(Residency.ON_DEMAND));
+    seal("sleeper", segment("sleeper", 0, 1), segment("sleeper", 1, 20));
+    seal("sleeper", segment("sleeper", 0, 300));
+    CollectionStatus status = client.admin().status("sleeper");
+    assertThat(status.state()).isEqualTo(State.ASLEEP);
+    assertThat(status.problems()).isEmpty();
+
+    assertThat(sum("sleeper", 0)).isEqualTo(321);
+    client.admin().drop("sleeper");
   }
 
   @Test

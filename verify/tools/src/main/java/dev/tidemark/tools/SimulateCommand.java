@@ -56,6 +56,11 @@ final class SimulateCommand implements Callable<Integer> {
   boolean tails;
 
   @Option(
+      names = "--sleepers",
+      description = "As --tails, with on-demand collections that take turns.")
+  boolean sleepers;
+
+  @Option(
       names = "--cluster",
       split = ",",
       paramLabel = "NODES,COLLECTIONS,SEALS_PER_SECOND",
@@ -83,13 +88,13 @@ final class SimulateCommand implements Callable<Integer> {
       measure(out);
       return 0;
     }
-    if (Stream.of(loaded, packed, calls, drafts, patches, tails && !calls)
+    if (Stream.of(loaded, packed, calls, drafts, patches, sleepers, tails && !calls)
             .filter(given -> given)
             .count()
         > 1) {
       throw new ParameterException(
           command.commandLine(),
-          "give only one of --loaded, --packed, --calls, --drafts, --patches and --tails, or else --calls with --tails");
+          "give only one of --loaded, --packed, --calls, --drafts, --patches, --sleepers and --tails, or else --calls with --tails");
     }
     Seeds.Kind kind =
         loaded
@@ -102,7 +107,9 @@ final class SimulateCommand implements Callable<Integer> {
                         ? Seeds.Kind.DRAFTS
                         : patches
                             ? Seeds.Kind.PATCHES
-                            : tails ? Seeds.Kind.TAILS : Seeds.Kind.USUAL;
+                            : tails
+                                ? Seeds.Kind.TAILS
+                                : sleepers ? Seeds.Kind.SLEEPERS : Seeds.Kind.USUAL;
     long startNanos = System.nanoTime();
     if (trace) {
       Seeds.Outcome outcome = Seeds.run(seed, kind, out::println);

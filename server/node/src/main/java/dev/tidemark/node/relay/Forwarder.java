@@ -157,10 +157,10 @@ public final class Forwarder {
   }
 
   /** Has the leader name the entries, for which it wakes the collection if that is asleep. */
-  private CompletableFuture<byte[]> locateAndAsk(Request request, long deadlineMs) {
+  private CompletableFuture<Found> locateAndAsk(Request request, long deadlineMs) {
     String collection = request.collection();
     var located = new CompletableFuture<Call.Woken>();
-    CompletableFuture<byte[]> answer =
+    CompletableFuture<Found> answer =
         located.thenCompose(
             woken -> {
               if (woken.admitting().isEmpty()) {

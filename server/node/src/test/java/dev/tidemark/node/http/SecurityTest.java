@@ -54,7 +54,7 @@ class SecurityTest {
       MONITOR | shop  | status version trace synonyms collections usage drafts draft_status checkpoints
       SEARCH  | *     | status version trace synonyms collections usage drafts draft_status checkpoints search searches query draft_search draft_searches draft_query
       WRITE   | sh*   | status version trace synonyms collections usage drafts draft_status checkpoints search searches query draft_search draft_searches draft_query write delete_rows fence submit build_rules pieces create_draft discard_draft publish draft_write draft_delete_rows draft_submit draft_build_rules draft_pieces
-      ADMIN   | shop  | status version trace synonyms collections usage drafts draft_status checkpoints search searches query draft_search draft_searches draft_query write delete_rows fence submit build_rules pieces create_draft discard_draft publish draft_write draft_delete_rows draft_submit draft_build_rules draft_pieces create drop set_copies set_quota set_synonyms add_synonyms add_field draft_add_field set_index compact set_checkpoint delete_checkpoint rollback
+      ADMIN   | shop  | status version trace synonyms collections usage drafts draft_status checkpoints search searches query draft_search draft_searches draft_query write delete_rows fence submit build_rules pieces create_draft discard_draft publish draft_write draft_delete_rows draft_submit draft_build_rules draft_pieces create drop set_copies set_quota set_residency set_synonyms add_synonyms add_field draft_add_field set_index compact set_checkpoint delete_checkpoint rollback
       ADMIN   | sho   | collections usage
       ADMIN   | shops*| collections usage
       """)

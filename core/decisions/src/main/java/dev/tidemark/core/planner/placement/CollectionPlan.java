@@ -174,10 +174,10 @@ final class CollectionPlan {
     ShardSet held = heldOn(node);
     int incoming = served.isEmpty() || inSyncOn(node).containsAll(served) ? 0 : 1;
     if (!served.isEmpty() && askedOn(node).isEmpty()) {
-      return new NodePlan.Booking(0, 0, 0, 0, saved(held), incoming);
+      return new NodePlan.Booking(0, 0, 0, 0, saved(held), incoming, 0);
     } else if (spec().onDemand()) {
       // A stream of wakes must not use up the budget of moves.
-      return new NodePlan.Booking(0, 0, 0, 0, 0, view.inSync().isEmpty() ? 0 : incoming);
+      return new NodePlan.Booking(0, 0, 0, 0, 0, view.inSync().isEmpty() ? 0 : incoming, 0);
     }
     return new NodePlan.Booking(
         saved(held),

@@ -1,0 +1,285 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.core.entry.Read;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Residency;
+import dev.tidemark.model.status.State;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * On-demand collections on nodes of 100 MB. Each model row stands for a megabyte unless it is
+ * small.
+ */
+class SleepTest extends Script {
+  private static final int SMALL_IDS = 100_000;
+
+  SleepTest() {
+    sim.client.appends = true;
+  }
+
+  @Test
+  void aSleeperTakesWritesWithoutANodeAndItsFirstAnswerHasThemAll() {
+    cluster(3, 100 * MB);
+    sleeper(SHOP, 10);
+    small(SHOP, 1);
+    saved(write(SHOP, IntStream.range(5, 12), MB));
+    long last = small(SHOP, 2);
+
+    assertThat(status(SHOP).state()).isEqualTo(State.ASLEEP);
+    assertThat(status(SHOP).problems()).isEmpty();
+    assertThat(sim.tally.loadedBytes).isZero();
+    List<SimSearch> searches =
+        IntStream.range(0, 30).mapToObj(n -> search(sim.nodes.get(n % 3), 0L).start()).toList();
+    searches.forEach(search -> assertThat(outcome(search).answer.through()).isEqualTo(last));
+    assertThat(sim.state(SHOP).placement().serving()).hasSize(2);
+    settle();
+  }
+
+  @Test
+  void fiveTimesTheMemoryTakesTurnsAndNoSearchIsRefused() {
+    cluster(2, 100 * MB);
+    List<String> names = sleepers("shop", 25, 20);
+    keepWriting(20, names.toArray(String[]::new));
+    keepSearching(100, names.toArray(String[]::new)).cursors = 0.1;
+    run(20 * SECOND);
+    assertNoSearchWasRefused();
+    assertThat(sim.tally.refusedWrites).isZero();
+    settle();
+  }
+
+  @Test
+  void sweepsLeaveTheBusyCollectionsAwake() {
+    cluster(2, 100 * MB);
+    List<String> busy = sleepers("busy", 6, 10);
+    List<String> idle = sleepers("idle", 40, 10);
+    keepSearching(30, busy.toArray(String[]::new));
+    run(5 * SECOND);
+    List<Long> placedAt = busy.stream().map(name -> sim.state(name).placedAt()).toList();
+
+    idle.forEach(this::wake);
+    run(5 * SECOND);
+    idle.stream().map(this::ask).toList().forEach(this::outcome);
+
+    assertThat(busy.stream().map(name -> sim.state(name).placedAt())).isEqualTo(placedAt);
+    assertNoSearchWasRefused();
+  }
+
+  @Test
+  void collectionsThatTurnBusyDisplaceThoseThatOnceWere() {
+    cluster(2, 100 * MB);
+    List<String> earlier = sleepers("earlier", 4, 20);
+    List<String> later = sleepers("later", 4, 20);
+    Traffic first = keepSearching(30, earlier.toArray(String[]::new));
+    run(10 * SECOND);
+    first.stop();
+    keepSearching(30, later.toArray(String[]::new));
+    until(5 * SECOND, "all of them to be awake", () -> later.stream().noneMatch(this::isAsleep));
+  }
+
+  @Test
+  void aLargeWakeIsNotStarvedBySmallOnes() {
+    cluster(2, 100 * MB);
+    sim.store.slow = true;
+    sleeper(SHOP, 85);
+    keepSearching(10, sleepers("small", 30, 10).toArray(String[]::new));
+    run(3 * SECOND);
+    wake(SHOP);
+  }
+
+  @Test
+  void aWakePrefersTheNodesThatHadItsFiles() {
+    cluster(6, 100 * MB);
+    List<String> names = sleepers("shop", 24, 20);
+    sleeper(SHOP, 20);
+    wake(SHOP);
+    List<String> holders = sim.state(SHOP).placement().entries();
+    names.forEach(this::wake);
+    assertThat(isAsleep(SHOP)).isTrue();
+    wake(SHOP);
+    assertThat(sim.state(SHOP).placement().entries()).hasSameElementsAs(holders);
+  }
+
+  @Test
+  void aSearchThatIsRunningOutlastsTheSleepOfItsCollection() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 60);
+    sleeper("other", 60);
+    wake(SHOP);
+    SimSearch slow = search(holderOf(0), 0L);
+    slow.sendMs = 3 * SECOND;
+    slow.start();
+    wake("other");
+    assertThat(slow.answer).isNotNull();
+    assertThat(isAsleep(SHOP)).isTrue();
+  }
+
+  @Test
+  void aSleeperIsFlushedAndCompactedWithoutWaking() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 20);
+    for (int round = 0; round < 20; round++) {
+      new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, 20), MB);
+      small(SHOP, round);
+    }
+    until(700 * SECOND, "the flush", () -> sim.state(SHOP).tail().entries().isEmpty());
+    until(30 * SECOND, "its waste to go", () -> current(SHOP).all().charge() < 30 * MB);
+    assertThat(sim.tally.loadedBytes).isZero();
+    settle();
+  }
+
+  @Test
+  void anOutputThatTheStoreDidNotKeepReplacesNothing() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 4);
+    small(SHOP, 1);
+    var swallowed = new HashSet<Class<?>>();
+    sim.store.swallows = change -> swallowed.add(change.getClass());
+    sim.call(new Call.CompactAll(SHOP));
+    settle();
+    assertThat(swallowed).contains(Change.Flush.class, Change.Compact.class);
+    assertThat(objects(current(SHOP))).allMatch(sim.store::has);
+  }
+
+  @Test
+  void aSleeperIsRefusedOnlyWhatItCouldNotWakeWithAndAlwaysTakesDeletes() {
+    cluster(2, 100 * MB);
+    collection("kept", 40, 2, MB);
+    sleeper(SHOP, 0);
+    int rows = fill(SHOP);
+    assertThat(status(SHOP).bytes() + status("kept").bytes()).isBetween(90 * MB, 96 * MB);
+
+    saved(sim.client.write(SHOP, sim.client.rows(IntStream.range(0, 5), Row.BYTES, true)));
+    new PatientWriter(sim).save(SHOP, () -> IntStream.range(rows, rows + 3), MB);
+    assertThat(isAsleep(SHOP)).isTrue();
+    wake(SHOP);
+    settle();
+  }
+
+  @Test
+  void collectionsInMemoryLeaveTheLargestSleeperItsRoomAlsoAfterAFailover() {
+    cluster(3, 100 * MB);
+    sleeper(SHOP, 60);
+    List<String> others = sleepers("small", 3, 20);
+    others.forEach(this::wake);
+    collection("kept", 16, 2, 0);
+    failOver();
+    fill("kept");
+    assertThat(2 * (status(SHOP).bytes() + status("kept").bytes())).isBetween(260 * MB, 288 * MB);
+
+    wake(SHOP);
+    assertThat(Coverage.of(sim.state(SHOP).placement().serving()).atLeast(2).size()).isEqualTo(16); settle();
+    assertThatThrownBy(() -> sim.call(new Call.SetResidency(others.getFirst(), Residency.MEMORY)))
+        .hasMessageContaining("which the nodes lack");
+  }
+
+  @Test
+  void aSleeperThatNoLongerFitsSaysSoAndWakesOnceItDoes() {
+    cluster(1, 100 * MB);
+    sleeper(SHOP, 60);
+    sim.nodes.getFirst().restartWith(40 * MB);
+    run(10 * SECOND);
+    assertThat(outcome(ask(SHOP)).refusal.code()).isEqualTo(ErrorCode.NO_ROOM);
+    until(10 * SECOND, "its status", () -> status(SHOP).state() == State.BLOCKED);
+    sim.addNode(40 * MB);
+    run(SECOND);
+    wake(SHOP);
+  }
+
+  @Test
+  void aWakeOutlastsTheLossOfItsNodesAndOfTheLeader() {
+    cluster(4, 100 * MB);
+    sleeper(SHOP, 20);
+    sim.nodes.forEach(node -> node.linkBytesPerSecond = 20 * MB);
+    SimSearch search = search(sim.nodes.getLast(), 0L).start();
+    until(SECOND, "the wake to begin", () -> !isAsleep(SHOP));
+    sim.state(SHOP).placement().entries().forEach(node -> sim.node(node).kill());
+    failOver();
+    assertThat(outcome(search).refusal).isNull();
+  }
+
+  @Test
+  void residencyChangesBothWays() {
+    cluster(2, 100 * MB);
+    collection(SHOP, 60, 2, MB);
+    sim.call(new Call.SetResidency(SHOP, Residency.ON_DEMAND));
+    sleeper("other", 60);
+    wake("other");
+    assertThat(isAsleep(SHOP)).isTrue();
+
+    sim.call(new Call.Drop("other"));
+    sim.call(new Call.SetResidency(SHOP, Residency.MEMORY));
+    settle();
+    assertThat(status(SHOP).state()).isEqualTo(State.SETTLED);
+  }
+
+  @Test
+  void aPublishWakesItsCollectionAndTakesItsRoomFromBusyOnes() {
+    cluster(2, 100 * MB);
+    keepSearching(30, sleepers("busy", 4, 20).toArray(String[]::new));
+    sleeper(SHOP, 20);
+    steer(new Call.CreateDraft(SHOP, "shop/new", null, false, false));
+    saved(write("shop/new", IntStream.range(0, 25), MB));
+    run(5 * SECOND);
+    assertThat(status("shop/new").state()).isEqualTo(State.ASLEEP);
+
+    long change = steer(new Call.Publish(SHOP, "shop/new", null, null, false, true)).change();
+    served(SHOP, change, 5 * SECOND);
+    served(SHOP, steer(new Call.Rollback(SHOP, "before-" + change)).change(), 5 * SECOND);
+    settle();
+  }
+
+  private <R> R steer(Call<R> call) {
+    return sim.call(new Call.Guarded<>(call, "key-" + sim.nextId(), sim.log.catalog.token()));
+  }
+
+  private void sleeper(String name, int megabytes) {
+    sim.call(new Call.Create(Client.spec(name, 16, 2).withResidency(Residency.ON_DEMAND), 0));
+    if (megabytes > 0) {
+      saved(write(name, IntStream.range(0, megabytes), MB));
+    }
+  }
+
+  private List<String> sleepers(String prefix, int count, int megabytes) {
+    List<String> names = IntStream.range(0, count).mapToObj(n -> prefix + n).toList();
+    names.forEach(name -> sleeper(name, megabytes));
+    return names;
+  }
+
+  private long small(String name, int id) {
+    return saved(write(name, IntStream.of(SMALL_IDS + id), Row.BYTES));
+  }
+
+  /** Adds rows until one has been refused for five seconds, and returns how many were saved. */
+  private int fill(String name) {
+    int rows = 0;
+    for (int refusals = 0; refusals < 5; ) {
+      Client.Write write = write(name, IntStream.of(rows), MB);
+      until(30 * SECOND, "an answer", write::ended);
+      refusals = write.refusal == null ? 0 : refusals + 1;
+      rows += write.refusal == null ? 1 : 0;
+      run(write.refusal == null ? 20 : SECOND);
+    }
+    return rows;
+  }
+
+  private SimSearch ask(String name) {
+    return new SimSearch(sim, sim.nodes.getFirst(), name, new Read.Current(0L, 0, false)).start();
+  }
+
+  private void wake(String name) {
+    assertThat(outcome(ask(name)).refusal).isNull();
+  }
+
+  private boolean isAsleep(String name) {
+    return sim.state(name).isAsleep();
+  }
+}
