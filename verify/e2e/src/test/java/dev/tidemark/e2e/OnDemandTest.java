@@ -3,13 +3,14 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.State;
 import java.util.List;
 import java.util.Map;
-import java.util.Random; import dev.tidemark.client.Batch;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;

@@ -176,7 +176,8 @@ class SleepTest extends Script {
     assertThat(2 * (status(SHOP).bytes() + status("kept").bytes())).isBetween(260 * MB, 288 * MB);
 
     wake(SHOP);
-    assertThat(Coverage.of(sim.state(SHOP).placement().serving()).atLeast(2).size()).isEqualTo(16); settle();
+    assertThat(Coverage.of(sim.state(SHOP).placement().serving()).atLeast(2).size()).isEqualTo(16);
+    settle();
     assertThatThrownBy(() -> sim.call(new Call.SetResidency(others.getFirst(), Residency.MEMORY)))
         .hasMessageContaining("which the nodes lack");
   }

@@ -80,7 +80,7 @@ class TracesTest {
     append(1_001, 1_004, saved());
     traces.saved(
         "shop", ((Change.Seal) submit.change()).segments(), false, 1, 1_000_000, 1_004_000);
-    append(1_005, 1_008, new CatalogRecord.Skipped("shop", List.of(1L)));
+    append(1_005, 1_008, new CatalogRecord.Skipped("shop", List.of(1L), 0));
 
     traces.advance(9_000_000);
 
