@@ -327,7 +327,8 @@ public record CollectionSpec(
         settings,
         synonyms,
         edition,
-        quotaBytes);
+        quotaBytes,
+        residency);
   }
 
   /** The same definition for a draft, whose numbers have the same gaps. */

@@ -106,7 +106,7 @@ class SavedCollectionTest {
                 .withQuota(5L)
                 .withSynonyms(List.of(List.of("a", "b")))));
     save(new Change.Seal(List.of(content(), content(), content())));
-    source.replay(new CatalogRecord.Skipped("shop", List.of(1L)));
+    source.replay(new CatalogRecord.Skipped("shop", List.of(1L), 0));
     save(new Change.Swap(1, index()));
     save(
         new Change.Compact(
