@@ -13,6 +13,7 @@ import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.planner.RestoreStep.Progress;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,6 +176,28 @@ class CollectionRestoreTest extends Script {
     run(10 * SECOND);
     settle();
     assertNoSearchWasRefused();
+  }
+
+  @Test
+  void anOnDemandOneArrivesAsleepIfItCanWakeAndThenKeepsItsRoom() {
+    cluster(2, 100 * MB);
+    sim.call(new Call.Create(Client.spec(SHOP, 4, 2).withResidency(Residency.ON_DEMAND), 0));
+    saved(write(SHOP, IntStream.range(0, 60), MB));
+    long last = seal(SHOP);
+    Backup sleeper = backUp(SHOP);
+    sim.call(new Call.Drop(SHOP));
+    collection("kept", 50, 2, MB);
+    Backup kept = backUp("kept");
+    assertThatThrownBy(() -> take(new RestoreStep.Check(SHOP, sleeper.saved)))
+        .hasMessageContaining("could not wake");
+
+    sim.call(new Call.Drop("kept"));
+    List.of("a", SHOP, "b").forEach(name -> finish(copy(sleeper, name)));
+    assertThat(sim.state(SHOP).isAsleep()).isTrue();
+    assertThatThrownBy(() -> take(new RestoreStep.Check("kept", kept.saved)))
+        .hasMessageContaining("no room");
+    assertThat(outcome(search(sim.nodes.getFirst(), 0L).start()).answer.through()).isEqualTo(last);
+    settle();
   }
 
   @Test

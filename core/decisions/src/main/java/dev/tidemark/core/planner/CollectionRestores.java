@@ -50,7 +50,9 @@ record CollectionRestores(
   }
 
   private void withPlan(
-      SavedCollection saved, Responder<Progress> to, Function<FirstCopies.Plan, Progress> step) {
+      SavedCollection saved,
+      Responder<Progress> to,
+      Function<FirstCopies.@Nullable Plan, Progress> step) {
     copies.plan(saved.state(), plan -> refusing(to, () -> reply(to, step.apply(plan))));
   }
 
@@ -66,7 +68,7 @@ record CollectionRestores(
     }
   }
 
-  private Progress check(String name, SavedCollection saved, FirstCopies.Plan plan) {
+  private Progress check(String name, SavedCollection saved, FirstCopies.@Nullable Plan plan) {
     var _ = admit(name, saved, plan);
     return progress(0, false);
   }
@@ -80,22 +82,25 @@ record CollectionRestores(
 
   private Progress renew(String name, long id) {
     if (isDone(name, id)) {
-      CollectionRuntime runtime = runtimes.get(name);
-      CollectionState state = runtime.state();
-      // Its own writes are below the gap that the restore has left in its numbers.
-      long restored = state.spec().lost().getLast().after();
-      boolean served =
-          state.waiting().stream().allMatch(change -> change.number() > restored)
-              && !state.tail().waitsBefore(restored);
-      return progress(
-          id, served && runtime.isSearchableThrough(Math.min(restored, state.current().through())));
+      return progress(id, isSearchable(runtimes.get(name)));
     }
     planner.record(new CatalogRecord.RestoreLeased(id));
     return progress(id, false);
   }
 
+  /** Its own writes are below the gap that the restore has left in its numbers. */
+  private static boolean isSearchable(CollectionRuntime runtime) {
+    CollectionState state = runtime.state();
+    long restored = state.spec().lost().getLast().after();
+    boolean served =
+        state.waiting().stream().allMatch(change -> change.number() > restored)
+            && !state.tail().waitsBefore(restored)
+            && runtime.isSearchableThrough(Math.min(restored, state.current().through()));
+    return served || state.isAsleep(); // A search wakes a sleeper, with every write.
+  }
+
   private Progress commit(
-      SavedCollection saved, FirstCopies.Plan plan, Call.@Nullable Home home, long base) {
+      SavedCollection saved, FirstCopies.@Nullable Plan plan, Call.@Nullable Home home, long base) {
     long id = saved.state().spec().id();
     if (!isDone(saved.name(), id)) {
       List<Copy> placed = admit(saved.name(), saved, plan);
@@ -123,7 +128,7 @@ record CollectionRestores(
   }
 
   /** Where its copies fit. It throws if anything of it does not. */
-  private List<Copy> admit(String name, SavedCollection saved, FirstCopies.Plan plan) {
+  private List<Copy> admit(String name, SavedCollection saved, FirstCopies.@Nullable Plan plan) {
     Catalog catalog = planner.catalog();
     requireFree(name);
     if (saved.level() > catalog.level()) {

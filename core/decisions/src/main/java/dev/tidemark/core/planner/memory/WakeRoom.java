@@ -67,7 +67,7 @@ public final class WakeRoom {
   }
 
   /** Whether a collection of this size could wake beside all that is kept. It changes nothing. */
-  boolean allows(Need need, Intake intake) {
+  public boolean allows(Need need, Intake intake) {
     if (intake == Intake.DELETES || isCovered(need)) {
       return true;
     }

@@ -177,6 +177,9 @@ final class Packing {
   }
 
   private ShardSet allowed(CollectionPlan collection, NodePlan node, ShardSet shards) {
+    if (!node.canServe(collection)) {
+      return ShardSet.EMPTY;
+    }
     return shards.minus(
         collection.copies() <= cluster.count(Domain.MACHINE)
             ? near(collection, node, Domain.MACHINE)
