@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.PeerServer;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /**
@@ -39,11 +42,20 @@ final class Inbox implements PeerServer.Events {
   /** Few enough that a commit or a heartbeat does not wait long behind them. */
   private static final int BURST = 1_024;
 
+  /**
+   * A burst ends once its messages have so many places beyond their first. After a take-over every
+   * node reports all that it holds, and one turn for those held each write up for half a second.
+   */
+  static final int LONG_REPORTS_PER_BURST = 8;
+
   /** Further seals are refused. These are about a second's work. */
   static final int MAX_SEALS = 4_096;
 
-  /** About how many reports one seal brings. */
-  private static final int REPORTS_PER_SEAL = 8;
+  /** About how many reports one seal brings. A short append brings one. */
+  static final int REPORTS_PER_SEAL = 8;
+
+  /** A longer append weighs more, up to as much as a seal, which bounds the line's bytes. */
+  private static final int APPEND_BYTES_PER_PLACE = 4 << 10;
 
   sealed interface Event {}
 
@@ -66,11 +78,13 @@ final class Inbox implements PeerServer.Events {
   record Wake() implements Event {}
 
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
-  private final BlockingQueue<Event> seals = new LinkedBlockingQueue<>();
-  private final Shares sealPlaces = new Shares(MAX_SEALS);
+  private final BlockingQueue<Called<?>> seals = new LinkedBlockingQueue<>();
+  private final Shares sealPlaces = new Shares((long) MAX_SEALS * REPORTS_PER_SEAL);
 
   private final Shares callPlaces = new Shares(MAX_CALLS);
   private final Semaphore messages = new Semaphore(MAX_MESSAGES);
+  private final AtomicInteger sealWeight = new AtomicInteger();
+  private final AtomicBoolean woken = new AtomicBoolean();
 
   /** The latest state of each link that has an event in the queue, which bounds those too. */
   private final Map<String, Boolean> links = new ConcurrentHashMap<>();
@@ -117,10 +131,11 @@ final class Inbox implements PeerServer.Events {
   public <R> CompletableFuture<R> call(Call<R> call) {
     var called = new Called<>(call, new CompletableFuture<R>());
 
-    if (!placesFor(call).tryTake(Call.collectionOf(call), 1)) {
+    if (!placesFor(call).tryTake(Call.collectionOf(call), weightOf(call))) {
       return overloaded();
     }
     if (isSeal(call)) {
+      sealWeight.addAndGet(weightOf(call));
       seals.add(called);
       wake();
     } else {
@@ -133,6 +148,17 @@ final class Inbox implements PeerServer.Events {
     var asked = new Asked<>(question, new CompletableFuture<R>());
     events.add(asked);
     return asked.answer();
+  }
+
+  private static int weightOf(Call<?> call) {
+    if (!(call instanceof Call.Append append)) {
+      return isSeal(call) ? REPORTS_PER_SEAL : 1;
+    }
+    int bytes = 0;
+    for (ShardLines lines : append.lines()) {
+      bytes += lines.bytes().length;
+    }
+    return Math.min(1 + bytes / APPEND_BYTES_PER_PLACE, REPORTS_PER_SEAL);
   }
 
   private Shares placesFor(Call<?> call) {
@@ -155,11 +181,13 @@ final class Inbox implements PeerServer.Events {
 
   /** Whether waiting could add no seal to the next burst. */
   boolean hasFullBurst() {
-    return events.size() + seals.size() * REPORTS_PER_SEAL >= BURST;
+    return events.size() + sealWeight.get() >= BURST;
   }
 
   void wake() {
-    events.add(new Wake());
+    if (woken.compareAndSet(false, true)) {
+      events.add(new Wake());
+    }
   }
 
   int size() {
@@ -169,13 +197,24 @@ final class Inbox implements PeerServer.Events {
   /** Waits up to {@code timeoutMs} for an event, and returns it with those behind it. */
   List<Event> takeBurst(long timeoutMs) throws InterruptedException {
     var burst = new ArrayList<Event>();
-    Event first = events.poll(seals.isEmpty() ? timeoutMs : 0, TimeUnit.MILLISECONDS);
-    if (first != null) {
-      burst.add(first);
-      events.drainTo(burst, BURST - 1);
-      burst.removeIf(Wake.class::isInstance);
+    int longReports = 0;
+    Event next = events.poll(seals.isEmpty() ? timeoutMs : 0, TimeUnit.MILLISECONDS);
+    while (next != null) {
+      if (next instanceof Wake) {
+        woken.set(false);
+      } else {
+        burst.add(next);
+        longReports += next instanceof Received it ? placesOf(it.message()) - 1 : 0;
+      }
+      next = burst.size() < BURST && longReports < LONG_REPORTS_PER_BURST ? events.poll() : null;
     }
-    seals.drainTo(burst, (BURST - burst.size()) / REPORTS_PER_SEAL);
+    for (int room = BURST - burst.size(); room >= REPORTS_PER_SEAL && !seals.isEmpty(); ) {
+      Called<?> seal = seals.remove();
+      int weight = weightOf(seal.call());
+      room -= weight;
+      sealWeight.addAndGet(-weight);
+      burst.add(seal);
+    }
     burst.replaceAll(this::release);
     return burst;
   }
@@ -183,7 +222,8 @@ final class Inbox implements PeerServer.Events {
   private Event release(Event event) {
     switch (event) {
       case Called<?> called ->
-          placesFor(called.call()).release(Call.collectionOf(called.call()), 1);
+          placesFor(called.call())
+              .release(Call.collectionOf(called.call()), weightOf(called.call()));
       case Received received -> messages.release(placesOf(received.message()));
       case Linked(String peer, boolean _) -> {
         return new Linked(peer, Objects.requireNonNull(links.remove(peer)));

@@ -38,7 +38,12 @@ import java.util.stream.Stream;
  * journal/failure-at-peak.md.
  */
 final class Rehearsal implements Planner.Io {
-  private static final int TURNS = 12;
+  private static final int TURNS = 15;
+
+  /** Together enough that the optimising compiler takes up the path of a write. */
+  static final int WRITES_EACH = 6;
+
+  private static final int COLLECTIONS_WRITTEN = 1_000;
 
   private final Catalog catalog;
   private final Planner planner;
@@ -48,6 +53,7 @@ final class Rehearsal implements Planner.Io {
   /** By node and collection. */
   private final Map<List<String>, Long> feeds = new HashMap<>();
 
+  private int written;
   private int saved;
 
   /** The planner works on a copy of {@code catalog}. */
@@ -64,8 +70,8 @@ final class Rehearsal implements Planner.Io {
           overWire(FromPeer.class, new FromPeer.Hello(node.info(), 1, Session.NONE, false)));
     }
     for (int turn = 1; turn <= TURNS && !stop.getAsBoolean(); turn++) {
-      if (turn == TURNS / 2) {
-        catalog.collections().forEach(this::write);
+      if (turn > TURNS / 3 && turn <= TURNS / 3 + WRITES_EACH) {
+        catalog.collections().stream().limit(COLLECTIONS_WRITTEN).forEach(this::write);
       }
       planner.advance(turn * Timing.TICK_MS, false);
       for (int left = replies.size(); left > 0; left--) {
@@ -77,7 +83,7 @@ final class Rehearsal implements Planner.Io {
 
   private void write(CollectionState state) {
     CollectionSpec spec = state.spec();
-    var write = new Call.Write("rehearsal", 0, catalog.token());
+    var write = new Call.Write("rehearsal-" + ++written, 0, catalog.token());
     var append = Call.Append.of(spec, write, List.of(new ShardLines(0, new byte[1], 1, 0, 0, 0)));
     planner.call(
         (Call.Append) overWire(Call.class, append),

@@ -7,10 +7,13 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -46,8 +49,26 @@ class InboxTest {
       for (int i = 0; i < 100; i++) {
         inbox.received("n1", report);
       }
-      assertThat(inbox.takeBurst(0)).hasSize(Inbox.MAX_MESSAGES / 1_024);
+      for (int kept = 0; kept < Inbox.MAX_MESSAGES / 1_024; kept++) {
+        assertThat(inbox.call(SEAL)).isNotDone();
+        assertThat(inbox.takeBurst(0))
+            .as("a seal waits for one of them at most")
+            .hasExactlyElementsOfTypes(Inbox.Received.class, Inbox.Called.class);
+      }
+      assertThat(inbox.takeBurst(0)).isEmpty();
     }
+  }
+
+  @Test
+  void theLineTakesFarMoreShortAppendsThanSeals() throws InterruptedException {
+    var spec = new CollectionSpec("shop", 1, 1, 1, List.of(), Map.of());
+    var lines = List.of(new ShardLines(0, new byte[100], 1, 0, 0, 0));
+    var append = Call.Append.of(spec, new Call.Write("key", 0, null), lines);
+    for (int i = 0; i < Inbox.MAX_SEALS / 2 * Inbox.REPORTS_PER_SEAL; i++) {
+      assertThat(inbox.call(append)).isNotDone();
+    }
+    assertThat(inbox.call(append)).isCompletedExceptionally();
+    assertThat(inbox.takeBurst(0)).hasSizeGreaterThan(1_000);
   }
 
   @Test

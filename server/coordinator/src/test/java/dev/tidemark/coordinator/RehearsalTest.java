@@ -36,7 +36,8 @@ class RehearsalTest {
         .forEach(catalog::replay);
     CatalogImage before = catalog.image();
 
-    assertThat(new Rehearsal(catalog, PlannerSettings.DEFAULTS).run(() -> false)).isOne();
+    assertThat(new Rehearsal(catalog, PlannerSettings.DEFAULTS).run(() -> false))
+        .isEqualTo(Rehearsal.WRITES_EACH);
     assertThat(catalog.image()).isEqualTo(before);
   }
 }

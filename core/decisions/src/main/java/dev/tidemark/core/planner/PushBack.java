@@ -45,7 +45,9 @@ final class PushBack {
                     - Math.max(runtime.promotion().promotedAt(), runtime.lengths().promotedAt())
                 > LONG_LOAD_MS
             || collection.listenedMs() < LONG_LOAD_MS;
-    if (seals.size() + collection.waitingEntries() >= (slowAnyway ? MANY_SEALS : FEW_SEALS)
+    // A busy collection's writes pile up during an election, and then all arrive at once.
+    int entries = collection.listenedMs() < LONG_LOAD_MS ? 0 : collection.waitingEntries();
+    if (seals.size() + entries >= (slowAnyway ? MANY_SEALS : FEW_SEALS)
         && collection.lagMs() > MAX_LAG_MS
         && collection.untouchedMs() < TRICKLE_MS) {
       return Optional.of(waiting(runtime));

@@ -17,6 +17,9 @@ public final class Agenda {
   /** A tick's collections are taken about so many replicas at a time. */
   private static final int TICKED_REPLICAS = 24;
 
+  /** A new planner has every collection to look at, and writes would wait for all of those. */
+  private static final int OVERDUE_REPLICAS = 1_000;
+
   /** A pass takes about a tenth of the time that this allows for it. */
   private static final int REPLICAS_PER_MS = 4;
 
@@ -94,9 +97,9 @@ public final class Agenda {
     nextTick.forEach(action);
   }
 
-  /** What a busy thread has left of the last tick can wait no longer. */
+  /** What a busy thread has left of earlier ticks can wait no longer. */
   public void tick() {
-    take(Integer.MAX_VALUE);
+    take(OVERDUE_REPLICAS);
     ticked.addAll(nextTick);
     nextTick.clear();
   }
