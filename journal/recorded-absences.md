@@ -41,3 +41,17 @@ Two that restart together wait for the third or for `--force`. That is so even a
 - The member that stops must know that it leaves no majority. Silence does not show that. If the others go on, it later rejoins without the store, and its note stays there, false.
 - Coordinators reach the store through nodes and workers, which have often stopped first.
 - Recording the first member's absence as the second stops is safe, but helps only if that first one stays down. If another does, it leaves one voter where there were two.
+
+## Why nothing on a disk can open the gate
+
+Take two runs. In both, all three members stop cleanly, and the two live disks and the store are copied. In the first, c1 and c2 then start, and c3 stays down. In the second, all three start and confirm a write, c3 is cut off, and c1, c2 and the store go back to the copies. c1 and c2 read the same bytes in both, whatever a clean stop wrote. If they go on in the first, they lose a write in the second that c3 still has. The same holds if the copies were made while c3 was absent.
+
+`group.pml` has both counterexamples, as `WITHOUT_DISTRUSTING_A_CLEAN_STOP` and `WITHOUT_DISTRUSTING_THE_STORE`.
+
+What a running node has seen is not enough either: it may have been cut off while c3 returned and the write was confirmed.
+
+## A ticket in a node's memory
+
+Memory has no old copies, which is why a running member may vouch. So a ticket could be held by one running node, named with its incarnation in the log. The gate does without the absent member while that node has the ticket, and the member returns only once the node has given it up or has restarted. With `-DWITNESS` the model is safe, in 1.1 million states, for three members, one ticket and two restarts on any old disks.
+
+We did not build it. The absent member could not return while that node is dead or cut off, unless a lease ended the ticket, which would rest the gate on clocks. It does not help when the nodes have restarted too, or when the member stopped with the others and so was never absent. That leaves one case, two coordinators that restart together beside running nodes, for which `--force` is enough today.

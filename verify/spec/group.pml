@@ -9,7 +9,11 @@
  * them may never happen, which is how partitions and pauses appear. An old disk has any prefix of
  * the log and any earlier term. Every entry is an attendance, since data would add only length.
  *
+ * A WITNESS is not built: see journal/recorded-absences.md. It holds one ticket, with which the gate
+ * does without the last member, and it must give that up before the member returns.
+ *
  * check with: -DCRASHES=2 -DTERMS=3 -DLENGTH=4
+ * check with: -DCRASHES=2 -DTERMS=2 -DLENGTH=5 -DWITNESS
  * check with: -DCRASHES=3 -DTERMS=2 -DLENGTH=5
  * check with: -DCRASHES=2 -DTERMS=3 -DLENGTH=3 -DREADS
  * check with: -DN=5 -DCRASHES=2 -DTERMS=2 -DLENGTH=3 -DCRASHING=2 -DLEAVING=2
@@ -107,6 +111,18 @@
 #define MAY_READ(leader) READY(leader)
 #endif
 
+#ifdef WITHOUT_DISTRUSTING_THE_STORE /* -DWITNESS -DTERMS=2 -DLENGTH=5 */
+#define WITNESS_HAS_COPIES true
+#else
+#define WITNESS_HAS_COPIES false
+#endif
+
+#ifdef WITHOUT_DISTRUSTING_A_CLEAN_STOP
+#define STOPPED_CLEANLY(set) (COUNT((set) & HELD_ONES) >= MAJORITY) /* As any old disk may say. */
+#else
+#define STOPPED_CLEANLY(set) false
+#endif
+
 #ifndef CRASHING
 #define CRASHING N /* Only the first so many restart or stand for election. */
 #endif
@@ -117,6 +133,12 @@
 #define HELD 0
 #define CATCHING_UP 1
 #define OPEN 2
+#define HELD_ONES ((stage[0] == HELD) | ((stage[1] == HELD) << 1) | ((stage[2] == HELD) << 2))
+
+#define TICKET 128 /* Among an entry's absent members. */
+#define UNISSUED 0
+#define VALID 1
+#define GIVEN_UP 2
 
 #define IN(set, m) (((set) >> (m)) & 1)
 #define COUNT(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) + IN(set, 4))
@@ -135,6 +157,7 @@ byte blank;
 /* In memory. A leader's acks are the members that have had its whole log. */
 byte stage[N], floorEnd[N], commit[N], acks[N], leaders;
 byte reader = N, answers;
+byte ticket, issued;
 
 /* What only the checker knows. */
 byte confirmed, confirmedTerm, readMustSee, crashes;
@@ -251,6 +274,8 @@ inline poll() {
     }
     y = y | ((k < VOUCHERS) << j)
   }
+  y = (ticket == VALID -> y & ~(1 << (N - 1)) : y);
+  y = (STOPPED_CLEANLY(set) -> y & set : y);
   k = 0; /* Those of them that have restarted. */
   for (j : 0 .. N - 1) {
     k = k | ((IN(y, j) && stage[j] != OPEN) << j)
@@ -322,7 +347,12 @@ active proctype group() {
              if
              :: !IN(x, b) && COUNT(x | y | (1 << b)) < MAJORITY && b >= N - LEAVING ->
                 append(a, x | (1 << b), y & ~(1 << b))
-             :: IN(x, b) -> append(a, x & ~(1 << b), y | RETURNING(b))
+             :: IN(x, b) && (!(x & TICKET) || ticket == GIVEN_UP) ->
+                append(a, x & ~(1 << b) & ~TICKET, y | RETURNING(b))
+#ifdef WITNESS
+             :: IN(x, N - 1) && !(x & TICKET) -> append(a, x | TICKET, y)
+             :: (x & TICKET) && ticket == UNISSUED -> ticket = VALID; issued = true
+#endif
              :: IN(y, b) -> append(a, x, y & ~(1 << b))
              :: else
              fi
@@ -342,6 +372,10 @@ active proctype group() {
           :: IN(set, a) -> d_step { poll(); skip }
           :: else
           fi
+#ifdef WITNESS
+       :: ticket != GIVEN_UP -> ticket = GIVEN_UP /* It is asked to, or it restarts. */
+       :: ticket == GIVEN_UP && issued && WITNESS_HAS_COPIES -> ticket = VALID
+#endif
        :: crashes < CRASHES && a < CRASHING ->
           if
           :: pick(x, 0, last[a]); pick(y, entryTerm[AT(a, x)], term[a]);
