@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.tidemark.coordinator.disk.TallyFile;
 import dev.tidemark.coordinator.group.Witness;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
@@ -200,6 +201,19 @@ class TallyTest {
     change(tally);
 
     assertThat(tally.witnessed()).isEqualTo(position);
+  }
+
+  @Test
+  @KnownBug(id = "LOG-32", fails = "a copy whose files may be deleted")
+  void aCopyIsRefusedOnceAFullStoreMayHaveDeletedItsFiles() throws IOException {
+    Tally tally = start("own");
+    full = true;
+    copy();
+    change(tally);
+
+    assertThat(tally.witnessed() == position && starts("copy"))
+        .as("a copy whose files may be deleted starts")
+        .isFalse();
   }
 
   private void change(Tally tally) {
