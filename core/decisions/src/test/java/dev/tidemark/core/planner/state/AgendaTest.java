@@ -6,8 +6,12 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.model.CollectionSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AgendaTest {
@@ -20,6 +24,17 @@ class AgendaTest {
     planner.record(
         new CatalogRecord.Created(new CollectionSpec(name, 0, 1, 1, List.of(), Map.of())));
     return new ReplicaSet(planner, name);
+  }
+
+  @Test
+  void aTickLeavesSomeOfVeryManyCollectionsToTheNext() {
+    IntStream.range(0, 2_500).forEach(i -> create("shop" + i).wakeAtNextTick());
+    var passes = new ArrayList<Long>();
+    for (int tick = 0; tick < 4; tick++) {
+      agenda.tick();
+      passes.add(Stream.generate(agenda::poll).takeWhile(Objects::nonNull).count());
+    }
+    assertThat(passes).containsExactly(0L, 1_000L, 1_000L, 500L);
   }
 
   @Test
