@@ -17,10 +17,14 @@
  * index swap or as a compaction that a user has ordered, and deletes may leave tombstones. Those
  * runs have smaller nodes and no optional claims, to keep their states few.
  *
+ * With SLEEPERS, the last part takes the place of all this. There, on-demand collections sleep and
+ * wake beside what is kept, for which the rest of the model vouches.
+ *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
  *
  * check with: -DPLAIN
  * check with: -DLASTING
+ * check with: -DSLEEPERS
  */
 
 #ifdef LASTING
@@ -110,6 +114,8 @@
 #else
 #define LEAVES(l) (oldest == l -> 0 : output[oldest])
 #endif
+
+#ifndef SLEEPERS
 
 byte live, waste;               /* what current comes to */
 byte taken;                     /* how much of that the replacements have as inputs */
@@ -231,3 +237,144 @@ active proctype cell() {
 active proctype budgets() {
   end: atomic { HELD(0) > BUDGET || HELD(1) > BUDGET -> assert(false) }
 }
+
+#else
+
+/*
+ * Three on-demand collections, of which the first is written to. It asserts that no node passes its
+ * budget, that no rewrite loses rows, that no wake is undone before its search, and that none is
+ * overtaken without end. When no step is left, every kept write is served and every search answered.
+ */
+
+/* What is kept leaves the largest on-demand collection its room. */
+#ifdef WITHOUT_WAKE_ROOM /* -DSLEEPERS */
+#define WAKE_ROOM 0
+#else
+#define WAKE_ROOM (size[0] > 1 -> size[0] : 1)
+#endif
+
+/* An on-demand collection takes rows only if it could still wake. */
+#ifdef WITHOUT_BOUND_ON_SLEEPERS /* -DSLEEPERS */
+#define TAKES_ROW (size[0] < ROWS)
+#else
+#define TAKES_ROW (KEPT + size[0] < ROWS)
+#endif
+
+/* A sleeper is compacted without a node. */
+#ifdef WITHOUT_COMPACTING_SLEEPERS /* -DSLEEPERS */
+#define COMPACTS false
+#else
+#define COMPACTS (dead > 0)
+#endif
+
+/* Such an output replaces its inputs only once it has been read back. */
+#ifdef WITHOUT_READ_BACK /* -DSLEEPERS */
+#define REPLACES (rewrite != none)
+#else
+#define REPLACES (rewrite == verified)
+#endif
+
+/* A wake holds its collection until the search has been answered. */
+#ifdef WITHOUT_HOLD /* -DSLEEPERS */
+#define MAY_SLEEP(c) (placed[c] == 3)
+#else
+#define MAY_SLEEP(c) (placed[c] == 3 && turn[c] == 0)
+#endif
+
+/* Collections sleep once their room is wanted. */
+#ifdef WITHOUT_SLEEP /* -DSLEEPERS */
+#define CROWDED false
+#else
+#define CROWDED (KEPT + AWAKE(1) > ROWS || KEPT + AWAKE(2) > ROWS)
+#endif
+
+/* A sleeper's room counts as free only once the barrier has freed it. */
+#ifdef WITHOUT_WAITING_FOR_FREES /* -DSLEEPERS */
+#define LOADS(units) (RESIDENT - leaving + units <= BUDGET)
+#else
+#define LOADS(units) (RESIDENT + units <= BUDGET)
+#endif
+
+/* A wake leaves room for those that have waited longer. */
+#ifdef WITHOUT_OLDEST_WAKE_FIRST /* -DSLEEPERS */
+#define AHEAD(d, c) false
+#else
+#define AHEAD(d, c) (turn[d] < turn[c])
+#endif
+
+mtype = { none, stored, swallowed, verified };
+mtype rewrite = none;           /* the first collection's, and what the store has made of it */
+byte live, rows;                /* kept: served, and only saved */
+byte size[3] = 1;
+byte dead;                      /* how much of the first collection is waste */
+byte placed[3];                 /* on which nodes, as a mask */
+byte loaded[3];
+byte leaving;                   /* what sleepers have on each node until their last search ends */
+byte turn[3];                   /* the place of its waiting search, from 1, or 0 for none */
+byte overtaken;
+bool stopped;
+
+#define KEPT           (live + rows)
+#define RESIDENT       (live + loaded[0] + loaded[1] + loaded[2] + leaving)
+#define ON(c, n)       ((placed[c] & n) -> size[c] : 0)
+#define AWAKE(n)       (ON(0, n) + ON(1, n) + ON(2, n))
+#define HOLDS(d, c, n) (d != c && turn[d] > 0 && ((placed[d] & n) || AHEAD(d, c)) -> size[d] : 0)
+#define HAS_ROOM(c, n) (KEPT + HOLDS(0, c, n) + HOLDS(1, c, n) + HOLDS(2, c, n) + size[c] <= ROWS)
+#define MOVE_UP(d, c)  turn[d] = turn[d] - (turn[d] > turn[c])
+
+/* A wake claims its room on all its nodes or on none. */
+#ifdef WITHOUT_WAKE_ON_ALL_NODES /* -DSLEEPERS -DWITHOUT_OLDEST_WAKE_FIRST */
+#define PLACES(c) \
+  :: d_step { turn[c] > 0 && !(placed[c] & 1) && HAS_ROOM(c, 1) -> placed[c] = placed[c] | 1 } \
+  :: d_step { turn[c] > 0 && !(placed[c] & 2) && HAS_ROOM(c, 2) -> placed[c] = placed[c] | 2 }
+#else
+#define PLACES(c) \
+  :: d_step { turn[c] > 0 && placed[c] == 0 && HAS_ROOM(c, 1) && HAS_ROOM(c, 2) -> \
+       overtaken = (c == 0 -> 0 : overtaken + (turn[0] == 1 && placed[0] == 0 && !HAS_ROOM(0, 1))); \
+       assert(overtaken < 3); placed[c] = 3 }
+#endif
+
+#define COLLECTION(c) \
+  :: d_step { !stopped && turn[c] == 0 && placed[c] == 0 -> turn[c] = 1 + (turn[0] > 0) + (turn[1] > 0) + (turn[2] > 0) } \
+  PLACES(c) \
+  :: d_step { placed[c] == 3 && loaded[c] < size[c] && LOADS(size[c] - loaded[c]) -> loaded[c] = size[c] } \
+  :: d_step { turn[c] > 0 && placed[c] == 3 && (loaded[c] > 0 || size[c] == 0) -> \
+       MOVE_UP((c + 1) % 3, c); MOVE_UP((c + 2) % 3, c); turn[c] = 0 } \
+  :: d_step { MAY_SLEEP(c) && CROWDED -> assert(turn[c] == 0); sleep(c) } \
+  :: d_step { GIVES_WAY(c) -> sleep(c) }
+
+/* Later writes can take the room of a wake that has loaded nothing yet. It then waits again. */
+#define GIVES_WAY(c) (placed[c] == 3 && loaded[c] == 0 && KEPT + size[c] > ROWS)
+
+inline sleep(c) {
+  leaving = leaving + loaded[c]; loaded[c] = 0; placed[c] = 0
+}
+
+active proctype cell() {
+  do
+  :: d_step { !stopped && KEPT + WAKE_ROOM < ROWS -> rows++ }
+  :: d_step { rows > 0 && LOADS(1) -> rows--; live++ }
+  :: d_step { !stopped && TAKES_ROW -> size[0]++ }
+  /* A delete is always taken. */
+  :: d_step { !stopped && size[0] > dead -> size[0]++; dead = dead + 2 }
+  :: d_step { !stopped -> stopped = true }
+  :: d_step { placed[0] == 0 && rewrite == none && COMPACTS -> rewrite = stored }
+  :: d_step { !stopped && rewrite == stored -> rewrite = swallowed }
+  :: d_step { rewrite == stored -> rewrite = verified }
+  :: d_step { rewrite == swallowed -> rewrite = none }
+  :: d_step { placed[0] == 0 && REPLACES -> assert(rewrite != swallowed); size[0] = size[0] - dead; dead = 0; rewrite = none }
+  :: d_step { leaving > 0 -> leaving = 0 }
+  COLLECTION(0)
+  COLLECTION(1)
+  COLLECTION(2)
+  :: else -> break
+  od;
+  assert(rows == 0);
+  assert(turn[0] + turn[1] + turn[2] == 0)
+}
+
+active proctype budgets() {
+  end: atomic { RESIDENT > BUDGET -> assert(false) }
+}
+
+#endif

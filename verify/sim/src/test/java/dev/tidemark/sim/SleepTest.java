@@ -183,6 +183,24 @@ class SleepTest extends Script {
   }
 
   @Test
+  void aNewLeaderKeepsTheRoomOfASleeperThatDeletesHaveTakenPastIt() {
+    cluster(2, 100 * MB);
+    collection("kept", 40, 2, MB);
+    sleeper(SHOP, 0);
+    fill(SHOP);
+    sim.workers.forEach(worker -> worker.failures = 1);
+    saved(
+        sim.client.write(
+            SHOP, sim.client.rows(IntStream.range(SMALL_IDS, SMALL_IDS + 100), MB, true)));
+    assertThat(status(SHOP).bytes() + status("kept").bytes()).isGreaterThan(94 * MB);
+    failOver();
+
+    Client.Write write = write("kept", IntStream.range(40, 50), MB);
+    until(30 * SECOND, "an answer", write::ended);
+    assertThat(write.refusal).hasMessageContaining("for on-demand collections to wake in");
+  }
+
+  @Test
   void aSleeperThatNoLongerFitsSaysSoAndWakesOnceItDoes() {
     cluster(1, 100 * MB);
     sleeper(SHOP, 60);

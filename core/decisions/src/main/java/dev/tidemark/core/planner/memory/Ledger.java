@@ -505,7 +505,7 @@ public final class Ledger {
 
   /** The part of the budget that rows may not use. */
   public long reserve() {
-    return capacity() - line(Line.ROWS, 0);
+    return slot() + step();
   }
 
   /** The budget, less what the node has failed to free. */

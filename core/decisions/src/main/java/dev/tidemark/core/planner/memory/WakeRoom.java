@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ public final class WakeRoom {
 
   /** Bounds a plan's work where capacity has shrunk so far that many collections cannot fit. */
   private static final int MAX_AFTER_MISFIT = 64;
+
+  private static final int STEPS_OF_DELETES = 3;
 
   /** Among collections of one kind, whole copies of the largest leave room for any other. */
   private record Kind(@Nullable String engine, int copies) {}
@@ -77,6 +80,11 @@ public final class WakeRoom {
     return !need.promise(need.copiesOn(nodes), nodes, room).isEmpty();
   }
 
+  /** The same for one that arrives with all its rows, and with the deletes that it has taken. */
+  public boolean allows(CollectionState arriving) {
+    return allows(needOf(arriving, 0), Intake.TOMBSTONES);
+  }
+
   /** Whether it could wake at all, on the nodes that are up or may be back soon. */
   public boolean hasRoomForOneCopy(Need need) {
     List<Ledger> nodes =
@@ -90,7 +98,7 @@ public final class WakeRoom {
   /** Takes in an on-demand collection's size, and keeps the room for it as far as there is any. */
   public void keep(Need need) {
     if (note(need.spec(), need.whole()) && !isCovered(need)) {
-      reserve(need, _ -> 0);
+      reserveWhatThereIs(need);
     }
   }
 
@@ -132,15 +140,15 @@ public final class WakeRoom {
     var before = new LinkedHashMap<Ledger, Long>();
     keeping.forEach(node -> before.put(node, node.wakeRoom()));
     planAt = planner.now() + PLAN_MS;
-    if (!planLeaving(node -> node.refusedBytes() + 2 * node.step())
-        && !planLeaving(Ledger::refusedBytes)
-        && !planLeaving(_ -> 0)) {
+    if (!planBy(need -> reserve(need, 0, node -> node.refusedBytes() + 2 * node.step()))
+        && !planBy(need -> reserve(need, 0, Ledger::refusedBytes))
+        && !planBy(this::reserveWhatThereIs)) {
       before.forEach(this::raise);
     }
   }
 
-  /** Plans as if each node were to keep so much more, and says whether every collection fits. */
-  private boolean planLeaving(ToLongFunction<Ledger> toWriters) {
+  /** Says whether every collection has its room. */
+  private boolean planBy(Predicate<Need> reserve) {
     keeping.forEach(node -> node.wakeRoom(0));
     keeping.clear();
     boolean allFit = true;
@@ -148,8 +156,8 @@ public final class WakeRoom {
     for (NavigableSet<Size> ofKind : byKind.values()) {
       for (Size size : ofKind) {
         planAt += MS_PER_COLLECTION;
-        Need need = needOf(size);
-        allFit &= isCovered(need) || reserve(need, toWriters);
+        Need need = needOf(planner.catalog().collection(size.name()).orElseThrow(), size.bytes());
+        allFit &= isCovered(need) || reserve.test(need);
         if (isCovered(new Need(need.spec(), _ -> size.bytes(), largestPossible(need)))
             || (!allFit && ++afterMisfit > MAX_AFTER_MISFIT)) {
           break;
@@ -165,10 +173,9 @@ public final class WakeRoom {
   }
 
   /** What the catalog alone does not show, such as the rows of patches, may be in any shard. */
-  private Need needOf(Size size) {
-    CollectionState state = planner.catalog().collection(size.name()).orElseThrow();
+  private static Need needOf(CollectionState state, long bytes) {
     ShardSet all = state.spec().allShards();
-    long unlisted = Math.max(0, size.bytes() - Footprint.saved(state, all));
+    long unlisted = Math.max(0, bytes - Footprint.saved(state, all));
     return new Need(
         state.spec(),
         shards -> Footprint.saved(state, shards) + unlisted,
@@ -187,14 +194,31 @@ public final class WakeRoom {
     return !need.promise(copies, nodes, kept).isEmpty();
   }
 
-  private boolean reserve(Need need, ToLongFunction<Ledger> toWriters) {
+  /**
+   * Deletes on both sides may have taken a full collection a little past its room, and capacity may
+   * have shrunk. A new planner would otherwise give all of that room away ({@code SleepTest}).
+   */
+  private boolean reserveWhatThereIs(Need need) {
+    for (int fewer = 0; fewer < need.spec().copies(); fewer++) {
+      if (reserve(need, fewer, _ -> 0)
+          || reserve(need, fewer, node -> -STEPS_OF_DELETES * node.step())) {
+        return fewer == 0;
+      }
+    }
+    return false;
+  }
+
+  /** Keeps room for all but {@code fewer} copies, as if each node held so much more for writers. */
+  private boolean reserve(Need need, int fewer, ToLongFunction<Ledger> toWriters) {
     List<Ledger> nodes =
         nodesFor(need.spec()).stream()
             .sorted(Comparator.comparingLong(node -> -node.roomToWake(0)))
             .toList();
     List<Copy> copies =
         need.promise(
-            need.copiesOn(nodes), nodes, node -> room(node, need) - toWriters.applyAsLong(node));
+            Math.max(0, need.copiesOn(nodes) - fewer),
+            nodes,
+            node -> room(node, need) - toWriters.applyAsLong(node));
     for (Copy copy : copies) {
       Ledger node = ledgers.apply(planner.node(copy.node()));
       raise(node, need.of(copy.shards()) + node.roomToWake(0) - room(node, need));

@@ -182,6 +182,11 @@ public final class WriteAdmission {
       if (missing > 0 && counts(replica.node())) {
         full.accept(ledger, bytes);
         lack = "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
+        if (ledger.wakeRoom() > 0) {
+          lack +=
+              ", beside the %d that it keeps for on-demand collections to wake in"
+                  .formatted(ledger.wakeRoom());
+        }
       }
     }
     return lack;
