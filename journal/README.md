@@ -186,6 +186,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A review of the layout](layout-review.md) †: a model reads the code.
 - [The independent checks of 0.5.0](independent-check-0.5.0.md): what testers found in 0.4.0 and in its fixes, and the leads.
 - [The manual's exceptions and disagreements](exceptions-and-disagreements.md): which of 0.4.0's are gone, stand or are open.
+- [Sleeping and waking](sleeping-and-waking.md): what a sleeper is, the room that is kept for it, and whom to put to sleep.
 - [Spin models of the tail](models-of-the-tail.md): six counterexamples to the design, and the rules of what was built.
 - [Four failures that showed only on a busy machine](flaky-under-load.md): a pause that had not begun, a command that had failed, and a rule that asserted a speed.
 - [Running CI's steps side by side](ci-side-by-side.md): where its time went, and what may overlap.

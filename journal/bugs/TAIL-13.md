@@ -6,4 +6,4 @@
 
 **Cause.** A flush or a compaction becomes current only through a copy that has loaded the version before it.
 
-**Why it is open.** It needs rewrites that are verified and made current without a node, as a sleeping collection does. `MemoryTest` has the expected failure.
+**Fix.** Such a collection is now flushed and compacted as [a sleeper](../sleeping-and-waking.md) is: each output is read back from the store, and becomes current without a node (`Unloaded`, `MemoryTest`). Its writes still wait for a copy, and so does a rewrite that grows.

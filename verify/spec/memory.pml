@@ -323,7 +323,7 @@ bool stopped;
 #define MOVE_UP(d, c)  turn[d] = turn[d] - (turn[d] > turn[c])
 
 /* A wake claims its room on all its nodes or on none. */
-#ifdef WITHOUT_WAKE_ON_ALL_NODES /* -DSLEEPERS -DWITHOUT_OLDEST_WAKE_FIRST */
+#ifdef WITHOUT_WAKE_ON_ALL_NODES /* -DSLEEPERS */
 #define PLACES(c) \
   :: d_step { turn[c] > 0 && !(placed[c] & 1) && HAS_ROOM(c, 1) -> placed[c] = placed[c] | 1 } \
   :: d_step { turn[c] > 0 && !(placed[c] & 2) && HAS_ROOM(c, 2) -> placed[c] = placed[c] | 2 }

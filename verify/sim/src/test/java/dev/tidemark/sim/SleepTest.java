@@ -96,6 +96,15 @@ class SleepTest extends Script {
   }
 
   @Test
+  void movesBetweenZonesDoNotUndoTheWakeOfASplitCollection() {
+    cluster(4, 100 * MB);
+    sleeper(SHOP, 150);
+    wake(SHOP);
+    run(20 * SECOND);
+    assertThat(status(SHOP).state()).isEqualTo(State.SETTLED);
+  }
+
+  @Test
   void aWakePrefersTheNodesThatHadItsFiles() {
     cluster(6, 100 * MB);
     List<String> names = sleepers("shop", 24, 20);

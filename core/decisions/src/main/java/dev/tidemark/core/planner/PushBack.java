@@ -44,7 +44,8 @@ final class PushBack {
         collection.now()
                     - Math.max(runtime.promotion().promotedAt(), runtime.lengths().promotedAt())
                 > LONG_LOAD_MS
-            || collection.listenedMs() < LONG_LOAD_MS;
+            || collection.listenedMs() < LONG_LOAD_MS
+            || collection.isWaking();
     // A busy collection's writes pile up during an election, and then all arrive at once.
     int entries = collection.listenedMs() < LONG_LOAD_MS ? 0 : collection.waitingEntries();
     if (seals.size() + entries >= (slowAnyway ? MANY_SEALS : FEW_SEALS)

@@ -3,7 +3,7 @@
  * dev.tidemark.core.planner.Planner}. Its packages depend on each other in one direction only:
  *
  * <pre>
- * status -> placement, session -> runtime -> jobs -> compaction -> promotion -> memory -> state
+ * status -> placement, session, residency -> runtime -> jobs -> compaction -> promotion -> memory -> state
  *                                         -> barrier -> state
  * </pre>
  */

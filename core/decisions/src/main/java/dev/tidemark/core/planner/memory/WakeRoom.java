@@ -80,11 +80,6 @@ public final class WakeRoom {
     return !need.promise(need.copiesOn(nodes), nodes, room).isEmpty();
   }
 
-  /** The same for one that arrives with all its rows, and with the deletes that it has taken. */
-  public boolean allows(CollectionState arriving) {
-    return allows(needOf(arriving, 0), Intake.TOMBSTONES);
-  }
-
   /** Whether it could wake at all, on the nodes that are up or may be back soon. */
   public boolean hasRoomForOneCopy(Need need) {
     List<Ledger> nodes =
@@ -156,7 +151,7 @@ public final class WakeRoom {
     for (NavigableSet<Size> ofKind : byKind.values()) {
       for (Size size : ofKind) {
         planAt += MS_PER_COLLECTION;
-        Need need = needOf(planner.catalog().collection(size.name()).orElseThrow(), size.bytes());
+        Need need = needOf(size);
         allFit &= isCovered(need) || reserve.test(need);
         if (isCovered(new Need(need.spec(), _ -> size.bytes(), largestPossible(need)))
             || (!allFit && ++afterMisfit > MAX_AFTER_MISFIT)) {
@@ -173,9 +168,10 @@ public final class WakeRoom {
   }
 
   /** What the catalog alone does not show, such as the rows of patches, may be in any shard. */
-  private static Need needOf(CollectionState state, long bytes) {
+  private Need needOf(Size size) {
+    CollectionState state = planner.catalog().collection(size.name()).orElseThrow();
     ShardSet all = state.spec().allShards();
-    long unlisted = Math.max(0, bytes - Footprint.saved(state, all));
+    long unlisted = Math.max(0, size.bytes() - Footprint.saved(state, all));
     return new Need(
         state.spec(),
         shards -> Footprint.saved(state, shards) + unlisted,

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
+import dev.tidemark.core.planner.memory.Need;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
@@ -227,12 +228,15 @@ public final class Allocator {
     long bytes =
         runtime.footprint().saved(has.union(copy.shards())) - runtime.footprint().saved(has);
     Ledger ledger = ledgers.of(node);
+    if (collection.maySleep()) {
+      Need need = runtime.footprint().toWake();
+      ShardSet placed = collection.find(copy.node()).map(ReplicaState::placedShards).orElse(has);
+      return need.of(placed.union(copy.shards()))
+          <= Math.max(0, ledger.roomToWake(need.largestSegment()));
+    }
     return overdraws
         || bytes == 0
-        || bytes
-            <= ledger.line(Ledger.Line.ROWS, 0)
-                + (collection.maySleep() ? ledger.wakeRoom() : 0)
-                - ledger.total().firm();
+        || bytes <= ledger.line(Ledger.Line.ROWS, 0) - ledger.total().firm();
   }
 
   private void take(String name, Advice.Verdict verdict) {

@@ -36,7 +36,7 @@ final class MoveRules {
     boolean urgent =
         (worst != null && worst.room.isUrgent())
             || collection.serving().stream().anyMatch(copy -> cluster.node(copy).excess() > 0);
-    foresees = firstRoom != null || !urgent;
+    foresees = firstRoom != null || !(urgent || collection.spec().onDemand());
   }
 
   /**
@@ -54,7 +54,8 @@ final class MoveRules {
 
   private long room(NodePlan node, Room room) {
     if (collection.spec().onDemand()) {
-      return Room.NEEDED.on(node) + node.view().wakeRoom(); // Others sleep to make that room.
+      // Others sleep to make room, but its own shards there are in no node's sum (SleepTest).
+      return Room.NEEDED.on(node) + node.view().wakeRoom() - weigh(collection.heldOn(node));
     }
     return firstRoom == null ? room.on(node) : firstRoom.applyAsLong(node);
   }
@@ -98,10 +99,13 @@ final class MoveRules {
 
   /**
    * A move that only tidies up waits for the collection's other moves, whose room it could take
-   * (PlacementTest.aStuckNodeLetsGo...), and for an outage to end (zonesAreMended...).
+   * (PlacementTest.aStuckNodeLetsGo...), and for an outage to end (zonesAreMended...). It also
+   * waits for a wake.
    */
   private boolean isCalm(@Nullable NodePlan from, NodePlan to) {
     return cluster.takesOptionalCopies(to)
+        && (!collection.spec().onDemand()
+            || collection.view().inSync().containsAll(collection.serving()))
         && (from == null || (!cluster.isOutage() && collection.placement().moving().isEmpty()));
   }
 
