@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [One ledger, one allocator, one compaction policy](planner-rewrite.md) †: an order of rights, one cost to lower, and tiers by size. See [One memory rule](one-memory-rule.md).
 - [A higher claim takes room anywhere in the cluster](room-anywhere.md) †: why full clusters stalled with memory to spare, and when pins end. See [One memory rule](one-memory-rule.md).
+- [Sleeping and waking](sleeping-and-waking.md): what a sleeper is, the room that is kept for it, and whom to put to sleep.
 - [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
 - [Headroom for writers, and a script for each rule](headroom.md): why writes were refused with room in the cell, and the drills at 85% memory.
 - [Work that lacks room holds nothing](work-that-lacks-room.md): why a rebuild that grows could stop every compaction, and a script that asked the impossible.
@@ -186,7 +187,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [A review of the layout](layout-review.md) †: a model reads the code.
 - [The independent checks of 0.5.0](independent-check-0.5.0.md): what testers found in 0.4.0 and in its fixes, and the leads.
 - [The manual's exceptions and disagreements](exceptions-and-disagreements.md): which of 0.4.0's are gone, stand or are open.
-- [Sleeping and waking](sleeping-and-waking.md): what a sleeper is, the room that is kept for it, and whom to put to sleep.
 - [Spin models of the tail](models-of-the-tail.md): six counterexamples to the design, and the rules of what was built.
 - [Four failures that showed only on a busy machine](flaky-under-load.md): a pause that had not begun, a command that had failed, and a rule that asserted a speed.
 - [Running CI's steps side by side](ci-side-by-side.md): where its time went, and what may overlap.
