@@ -1977,8 +1977,8 @@ components:
           type: string
           enum:
             [cell_down, no_worker, writes_failing, no_room, over_quota, blocked, backlog,
-             writes_unanswered, coordinator_down, node_down, jobs_failing, warning, copy_missing,
-             lagging, slow_freshness]
+             writes_unanswered, coordinator_down, node_down, jobs_failing, archive_lagging, warning,
+             copy_missing, lagging, slow_freshness]
           description: Later releases may add kinds. Treat one that you do not know as a warning.
         subject: {type: string, description: "The collection, process or cell that it is about, or empty."}
         message: {type: string}
@@ -2335,7 +2335,7 @@ components:
       type: object
       required:
         [leader, term, coordinators, nodes_up, nodes_down, workers, collections, rolling, blocked,
-         freshness, recent_freshness, health, feature_level, newest_feature_level]
+         freshness, recent_freshness, health, feature_level, newest_feature_level, archive_lag_ms]
       properties:
         leader: {type: string}
         term: {$ref: '#/components/schemas/Count'}
@@ -2372,6 +2372,9 @@ components:
         newest_feature_level:
           type: integer
           description: Above `feature_level` while an upgrade has yet to be finalized.
+        archive_lag_ms:
+          type: integer
+          description: The age of the oldest change that the archive in the store lacks, in any cell.
         releases:
           description: >-
             The ids of the running processes, by their release. With several cells, each id follows

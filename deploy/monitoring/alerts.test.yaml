@@ -227,6 +227,18 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="TidemarkPromotionBlocked"}', value: 1}]
 
+  - name: an archive that cannot be written
+    interval: 1m
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="archive_lagging"}'
+        values: 1+0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkArchiveLagging"}', value: 1}]
+
   - name: a job that keeps failing
     interval: 1m
     input_series:

@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: A draft is blocked.
           description: tidemark status names it, and tidemark explain says what would help.
+      - alert: TidemarkArchiveLagging
+        expr: max by (job) (tidemark_cluster_problems{kind="archive_lagging"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Recent changes are only on the coordinators' disks, and no file is deleted.
+          description: tidemark status says why the archive cannot be written to the store.
       - alert: TidemarkJobsFailing
         expr: max by (job) (tidemark_cluster_problems{kind="jobs_failing"}) > 0
         for: 5m

@@ -1,5 +1,5 @@
 /** @import { Schemas } from "tidemark-client" */
-import { count, facts } from "./parts.js";
+import { count, duration, facts } from "./parts.js";
 
 const REFUSALS = ["writes_failing", "no_room", "over_quota", "backlog"];
 
@@ -31,6 +31,7 @@ export function clusterView(cluster) {
       ["Rolling", count(cluster.rolling), cluster.rolling > 0 && "rolling"],
       ["Blocked", count(blocked), blocked > 0 && "blocked"],
       ["Refusing writes", count(refusing), refusing > 0 && "trouble"],
+      ["Archive lag", duration(cluster.archive_lag_ms), "archive_lagging" in counts && "trouble"],
       [
         "Feature level",
         newest > level ? `${level}, upgrading to ${newest}` : `${level}`,

@@ -23,6 +23,7 @@ export const KINDS = {
   coordinator_down: { label: "coordinator down", tone: "trouble" },
   node_down: { label: "node down", tone: "trouble" },
   jobs_failing: { label: "jobs failing", tone: "warning", ofCollection: true },
+  archive_lagging: { label: "archive lagging", tone: "warning" },
   warning: { label: "warning", tone: "warning" },
   copy_missing: { label: "copy missing", tone: "warning", ofCollection: true },
   lagging: { label: "lagging", tone: "warning", ofCollection: true },

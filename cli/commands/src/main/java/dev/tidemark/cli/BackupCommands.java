@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.coordinator.backup.ArchiveRecovery;
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.CollectionRecovery;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The two directions in which data moves between a cluster and a backup. */
 abstract class BackupCommands implements Callable<Integer> {
@@ -47,7 +51,7 @@ abstract class BackupCommands implements Callable<Integer> {
     }
   }
 
-  @Command(name = "restore", description = "Fill a new cluster from a backup.")
+  @Command(name = "restore", description = "Fill a new cluster from a backup or an archive.")
   static final class Restore extends BackupCommands {
     @Mixin AssumeStopped assumeStopped;
 
@@ -63,6 +67,31 @@ abstract class BackupCommands implements Callable<Integer> {
         var recovery = new CollectionRecovery(catalog, objects, backup, super::copied);
         one.run(recovery, manifest.catalog(), manifest.takenAtMs(), output);
       }
+    }
+
+    @ArgGroup(exclusive = false)
+    @Nullable ArchiveOptions archive;
+
+    @Override
+    public Integer call() throws IOException {
+      if (archive == null) {
+        return super.call();
+      }
+      if (location != null || one != null || (store != null && !store.equals(archive.store))) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "--archive restores in place, so give no backup, --collection or other --store");
+      }
+      try (Wire wire = group.connect();
+          ObjectStore objects = ObjectStore.openExisting(archive.store)) {
+        var catalog = new RemoteCatalog(wire, group.coordinators);
+        ArchiveRecovery.Result result =
+            new ArchiveRecovery(catalog, objects, assumeStopped.given, System::currentTimeMillis)
+                .restore(archive.wanted());
+        result.notes().forEach(output::note);
+        report(result.manifest());
+      }
+      return 0;
     }
 
     @Override
@@ -81,20 +110,21 @@ abstract class BackupCommands implements Callable<Integer> {
 
   record Summary(String takenAt, int collections, int objects, long bytes, long copiedBytes) {}
 
+  @Spec CommandSpec spec;
   @Mixin GroupOptions group;
   @Mixin Output output;
 
   @Parameters(
+      arity = "0..1",
       paramLabel = "BACKUP",
       description = "A directory, or s3://bucket/prefix with a store's options.")
-  String location;
+  @Nullable String location;
 
   @Option(
       names = "--store",
-      required = true,
       paramLabel = "LOCATION",
       description = "The cluster's store, as its nodes are given it.")
-  String store;
+  @Nullable String store;
 
   private long copiedBytes;
   private long notedAt = System.nanoTime();
@@ -106,7 +136,11 @@ abstract class BackupCommands implements Callable<Integer> {
   abstract String done();
 
   @Override
-  public final Integer call() throws IOException {
+  public Integer call() throws IOException {
+    if (location == null || store == null) {
+      throw new ParameterException(
+          spec.commandLine(), "give the backup, and the cluster's --store");
+    }
     if (location.matches("[a-z][a-z0-9]+:/.*") && !location.startsWith("s3://")) {
       throw Checks.bad("a backup is a directory on this machine, or s3://bucket/prefix");
     }
@@ -130,7 +164,7 @@ abstract class BackupCommands implements Callable<Integer> {
     }
   }
 
-  private synchronized void report(Manifest manifest) {
+  synchronized void report(Manifest manifest) {
     var summary =
         new Summary(
             Instant.ofEpochMilli(manifest.takenAtMs()).toString(),

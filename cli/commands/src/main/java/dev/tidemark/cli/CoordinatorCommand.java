@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "coordinator", description = "Run one coordinator.")
@@ -60,6 +61,8 @@ final class CoordinatorCommand extends ServerCommand {
       description = "Log entries between snapshots. Default: ${DEFAULT-VALUE}.")
   int snapshotEvery = CoordinatorConfig.DEFAULT_SNAPSHOT_EVERY;
 
+  @Mixin HistoryOption history;
+
   @ArgGroup(exclusive = false)
   @Nullable Joining joining;
 
@@ -100,7 +103,8 @@ final class CoordinatorCommand extends ServerCommand {
                 wireOptions(),
                 joining == null
                     ? null
-                    : new CoordinatorConfig.Joining(Checks.cellName(joining.cell), joining.first)));
+                    : new CoordinatorConfig.Joining(Checks.cellName(joining.cell), joining.first),
+                history.length));
     return new Running(coordinator::stop, coordinator.stopped());
   }
 

@@ -33,6 +33,8 @@ final class StatusText {
             ? "Feature level %d. The upgrade to %d is not finalized: see 'tidemark upgrade status'.\n"
                 .formatted(cluster.featureLevel(), cluster.newestFeatureLevel())
             : "Feature level %d.\n".formatted(cluster.featureLevel()))
+        + String.format(
+            Locale.ROOT, "The archive is %.1f s behind.\n", cluster.archiveLagMs() / 1e3)
         + HealthText.of(cluster.health());
   }
 

@@ -65,6 +65,7 @@ final class UpCommand implements Callable<Integer> {
   boolean faultHooks;
 
   @Mixin EngineOptions engines;
+  @Mixin HistoryOption history;
 
   @ArgGroup(exclusive = false)
   @Nullable TopologyOptions topology;
@@ -72,7 +73,10 @@ final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ClusterOptions options =
-        LocalCluster.in(dir).faultHooks(faultHooks).arguments(Role.NODE, engines.arguments());
+        LocalCluster.in(dir)
+            .faultHooks(faultHooks)
+            .arguments(Role.NODE, engines.arguments())
+            .arguments(Role.COORDINATOR, history.arguments());
     if (topology != null) {
       options.share(
           topology.share(

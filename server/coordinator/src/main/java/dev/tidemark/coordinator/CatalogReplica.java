@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.coordinator.archive.UnarchivedLog;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.Replica;
 import dev.tidemark.core.catalog.Batch;
@@ -9,10 +10,12 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
+import dev.tidemark.core.catalog.InPlaceRestore;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.DurableFiles;
 import dev.tidemark.wire.Health;
 import java.io.IOException;
@@ -41,6 +44,7 @@ final class CatalogReplica implements Replica {
   private final AtomicLong restores = new AtomicLong();
   private Optional<Cells> announced = Optional.empty();
   private IntConsumer levelWatcher = _ -> {};
+  private UnarchivedLog unarchived = new UnarchivedLog(0, () -> 0);
 
   /** {@code announce} is told of each change of the cells, before the entry counts as applied. */
   CatalogReplica(Consumer<Cells> announce) {
@@ -50,6 +54,11 @@ final class CatalogReplica implements Replica {
   /** From now on, {@code watcher} hears the feature level before an entry counts as applied. */
   synchronized void watchLevel(IntConsumer watcher) {
     levelWatcher = watcher;
+  }
+
+  /** From now on, {@code log} hears of all that changes the catalog. */
+  synchronized void archiveThrough(UnarchivedLog log) {
+    unarchived = log;
   }
 
   /** Encodes an entry that this member is about to append. */
@@ -77,6 +86,11 @@ final class CatalogReplica implements Replica {
     LogEntry decoded = decode(entry);
     synchronized (this) {
       boolean accepted = apply(decoded, Format.of(entry));
+      if (accepted && decoded instanceof LogEntry.Planned(Batch batch)) {
+        unarchived.applied(batch, entry, catalog);
+      } else if (accepted) {
+        unarchived.restartAt(catalog);
+      }
       announceLevel();
       announceCells();
       return accepted;
@@ -100,7 +114,10 @@ final class CatalogReplica implements Replica {
                 .complete(rest, attempt, stagedBuckets)
                 .filter(whole -> Restore.obstacle(live, whole, base).isEmpty());
         if (backup.isPresent()) {
-          catalog = new Catalog(Restore.into(live, backup.get(), base));
+          catalog =
+              rest.provenance().succeeds().isEmpty()
+                  ? new Catalog(Restore.into(live, backup.get(), base))
+                  : InPlaceRestore.into(live, backup.get(), base);
           restores.incrementAndGet();
         }
         yield backup.isPresent();
@@ -156,6 +173,11 @@ final class CatalogReplica implements Replica {
 
   synchronized boolean hasHadCollections() {
     return catalog.hasHadCollections();
+  }
+
+  synchronized CoordinatorLink.Stranger asStranger() {
+    return new CoordinatorLink.Stranger(
+        catalog.hasHadCollections(), catalog.provenance().succeeds());
   }
 
   synchronized long storeMark() {
@@ -216,6 +238,7 @@ final class CatalogReplica implements Replica {
     var restored = new Catalog(Format.unpack(snapshot, CatalogImage.class));
     synchronized (this) {
       catalog = restored;
+      unarchived.restartAt(catalog);
       announceLevel();
       announceCells();
     }

@@ -5,6 +5,7 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.wire.WireOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param admin the {@code host:port} for health checks and metrics, or null for none
  * @param snapshotEvery the fewest log entries between two snapshots
  * @param joining null for a cluster on its own, and for the first cell
+ * @param history how long the archive keeps every state. With zero it keeps only the latest.
  */
 public record CoordinatorConfig(
     String id,
@@ -28,7 +30,8 @@ public record CoordinatorConfig(
     PlannerSettings planner,
     int snapshotEvery,
     WireOptions wire,
-    @Nullable Joining joining) {
+    @Nullable Joining joining,
+    Duration history) {
 
   /**
    * Makes the group one more cell of a service.
@@ -75,6 +78,7 @@ public record CoordinatorConfig(
         PlannerSettings.DEFAULTS,
         DEFAULT_SNAPSHOT_EVERY,
         WireOptions.DEFAULT,
-        null);
+        null,
+        Duration.ZERO);
   }
 }

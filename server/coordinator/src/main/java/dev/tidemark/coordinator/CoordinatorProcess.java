@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.coordinator.archive.ArchiveService;
+import dev.tidemark.coordinator.archive.Archiver;
+import dev.tidemark.coordinator.archive.UnarchivedLog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellFlags;
@@ -24,6 +27,7 @@ import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
@@ -36,6 +40,7 @@ import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Periodic;
@@ -95,6 +100,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final HealthReports health;
   private final ReplicatedLog log;
   private final Understudy understudy;
+  private final ArchiveService archive;
 
   private final Closer parts = new Closer();
 
@@ -129,6 +135,9 @@ public final class CoordinatorProcess implements AutoCloseable {
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
         wire.advertise(roster.self().address());
         replica.watchLevel(wire::learnLevel);
+        // It may take as much heap as the tails, which last about as long without the store.
+        var unarchived = new UnarchivedLog(config.planner().tailBytes(), System::currentTimeMillis);
+        replica.archiveThrough(unarchived);
         health = new HealthReports(wire, peers, roster::others);
         log =
             parts.own(
@@ -149,6 +158,9 @@ public final class CoordinatorProcess implements AutoCloseable {
                 ? tally
                 : new SeatNotes(peers::exchangeNotes, config.members(), roster::isBlank));
         wire.health().requireRelease(this::releaseConflict).warn(log::warning);
+        archive =
+            parts.own(new ArchiveService(new ArchiveHost(), reach, unarchived, config.history()));
+        archive.start(wire, () -> Member.addresses(roster.others()));
         PlannerLoop planner =
             parts.own(
                 new PlannerLoop(
@@ -178,6 +190,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     roster.watch(this::announce);
     Handlers ofCells = heartbeat.addTo(flags.addTo(reach.addTo(peers.handlers())));
     Predecessors.addTo(ofCells, roster::coordinators, fence);
+    archive.addTo(ofCells);
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
@@ -193,8 +206,8 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .serveAnyCluster(
                     RemoteCatalog.FIND_NOTES, (_, group) -> peers.mostFindNotesOf(group))
                 .serveAnyCluster(
-                    CoordinatorLink.HAS_HAD_COLLECTIONS,
-                    (_, _) -> CompletableFuture.supplyAsync(replica::hasHadCollections))
+                    CoordinatorLink.ASK_STRANGER,
+                    (_, _) -> CompletableFuture.supplyAsync(replica::asStranger))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, log::serve));
     wire.health().watchReadiness(this::isReady);
@@ -343,7 +356,33 @@ public final class CoordinatorProcess implements AutoCloseable {
         roster.members().stream()
             .map(m -> new ClusterStatus.Member(m.id(), m.address(), log.poller().isUp(m.id())))
             .toList();
-    return health.addTo(status, members, recent, replica.level());
+    return health.addTo(archive.addTo(status), members, recent, replica.level());
+  }
+
+  private final class ArchiveHost implements Archiver.Host {
+    @Override
+    public long cluster() {
+      return roster.group();
+    }
+
+    /**
+     * An old copy of a lone coordinator, which is about to be refused, must not pass for the
+     * latest.
+     */
+    @Override
+    public long leadingTerm() {
+      return failed || eviction.obstacle().isPresent() ? 0 : log.leadingTerm();
+    }
+
+    @Override
+    public long confirmLead() {
+      return Failures.await(inbox.call(new Call.OldestUpload()));
+    }
+
+    @Override
+    public CatalogImage committed() {
+      return replica.image();
+    }
   }
 
   private final class LogNews implements ReplicatedLog.Listener {
@@ -432,8 +471,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                         .thenApply(type::cast));
         case Call.Upgrade upgrade ->
             fence.guard(call, () -> upgrade(upgrade).thenApply(type::cast));
-        case Call.Unused _ when tally != null ->
-            fence.guard(call, () -> inbox.call(call).thenCompose(tally::onceWitnessed));
+        case Call.Unused unused -> fence.guard(call, () -> deletable(unused).thenApply(type::cast));
         case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
         case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
         case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
@@ -448,6 +486,12 @@ public final class CoordinatorProcess implements AutoCloseable {
                                 .thenApplyAsync(found -> type.cast(health.writes().addTo(found)))
                             : CompletableFuture.completedFuture(reply));
       };
+    }
+
+    private CompletableFuture<Call.FileList> deletable(Call.Unused call) {
+      CompletableFuture<Call.FileList> unused = inbox.call(call);
+      return (tally == null ? unused : unused.thenCompose(tally::onceWitnessed))
+          .thenComposeAsync(archive::deletable);
     }
 
     /** A process that goes back to the old release after this check is refused at its hello. */
@@ -564,6 +608,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public long witnessed() {
       return tally == null ? Long.MAX_VALUE : tally.witnessed();
+    }
+
+    @Override
+    public KeptStates keptStates() {
+      return archive.keptStates();
     }
 
     @Override

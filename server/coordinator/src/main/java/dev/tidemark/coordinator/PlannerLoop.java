@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
@@ -61,6 +62,10 @@ final class PlannerLoop implements AutoCloseable {
     /** As in {@link Tally#witnessed}. A larger group keeps no tally. */
     default long witnessed() {
       return Long.MAX_VALUE;
+    }
+
+    default KeptStates keptStates() {
+      return KeptStates.NONE;
     }
 
     Set<String> peers();

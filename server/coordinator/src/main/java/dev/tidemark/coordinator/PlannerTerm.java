@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.planner.state.Adviser;
@@ -74,6 +75,11 @@ final class PlannerTerm {
           @Override
           public long witnessed() {
             return around.witnessed();
+          }
+
+          @Override
+          public KeptStates keptStates() {
+            return around.keptStates();
           }
 
           @Override

@@ -27,6 +27,7 @@ import dev.tidemark.node.load.View;
 import dev.tidemark.node.relay.CellTokens;
 import dev.tidemark.node.relay.TraceNotebook;
 import dev.tidemark.store.LostObjectException;
+import dev.tidemark.wire.ArchiveRelay;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.NodeEvent.Kind;
@@ -86,7 +87,8 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       EventLog events,
       Engines engines,
       QueryRouter entry,
-      long incarnation) {
+      long incarnation,
+      ArchiveRelay.Store archive) {
     this.wire = wire;
     this.engines = engines;
     this.loader = loader;
@@ -108,7 +110,8 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
             engines.names());
     keeper = new ViewKeeper<>(self, config.pinDiskQuota(), incarnation, entry, this, wire.nowMs());
     tokens = new CellTokens(wire);
-    link = new CoordinatorLink(wire, config.coordinators(), this::received);
+    link =
+        new CoordinatorLink(wire, config.coordinators(), this::received, ArchiveRelay.to(archive));
   }
 
   void start(String address, String url) {

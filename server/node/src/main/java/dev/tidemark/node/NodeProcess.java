@@ -93,7 +93,10 @@ public final class NodeProcess implements AutoCloseable {
 
     long incarnation = new SecureRandom().nextLong();
     entry = new QueryRouter(config.id(), incarnation, new EntryIo(), wire.nowMs());
-    shell = parts.own(new KeeperShell(config, wire, loader, events, engines, entry, incarnation));
+    shell =
+        parts.own(
+            new KeeperShell(
+                config, wire, loader, events, engines, entry, incarnation, store.archive()::serve));
     shell.link.keepNotes(store.tenancy()::exchangeNotes);
     Reach.show(Reach.Kind.NODE, wire, shell.link);
     storeCheck.start(wire, shell.link, shell.keeper);

@@ -43,7 +43,7 @@ final class StoreCheck implements AutoCloseable {
   private volatile @Nullable String obstacle = "it has yet to reach the store";
 
   private final ObjectStore store;
-  private volatile @Nullable StoreId id;
+  private volatile StoreId.@Nullable Source id;
 
   StoreCheck(ObjectStore store) {
     this.store = store;
@@ -57,11 +57,11 @@ final class StoreCheck implements AutoCloseable {
   }
 
   private StoreId id() throws IOException {
-    StoreId known = id;
+    StoreId.Source known = id;
     if (known == null) {
       throw new IOException("this node has yet to hear which store is the cluster's");
     }
-    return known;
+    return known.get();
   }
 
   private void untilProven(Wire wire, CoordinatorLink link) {
@@ -80,7 +80,7 @@ final class StoreCheck implements AutoCloseable {
       store.check();
       if (id == null) {
         long mark = link.call(new Call.WhichStore(0), CALL_MS).get().mark();
-        id = mark == 0 ? null : new StoreId(wire.cluster(), mark);
+        id = mark == 0 ? null : () -> new StoreId(wire.cluster(), mark);
       }
       if (id != null) {
         store.prove();

@@ -45,7 +45,7 @@ final class StoreClaim implements AutoCloseable {
   private final CoordinatorLink link;
   private final StoreStamp stamp;
   private final long proposed = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-  private final CompletableFuture<StoreId> id = new CompletableFuture<>();
+  private final CompletableFuture<Long> mark = new CompletableFuture<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Threads.named("claim"));
   private volatile boolean claimed;
@@ -75,7 +75,7 @@ final class StoreClaim implements AutoCloseable {
 
   private StoreId awaitId() throws IOException {
     try {
-      return id.get(MARK_MS, TimeUnit.MILLISECONDS);
+      return new StoreId(wire.cluster(), mark.get(MARK_MS, TimeUnit.MILLISECONDS));
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException("this worker " + trouble, e);
     } catch (InterruptedException _) {
@@ -103,13 +103,13 @@ final class StoreClaim implements AutoCloseable {
   }
 
   private void claim() throws IOException {
-    if (!id.isDone()) {
+    if (!mark.isDone()) {
       markedInTerm = link.term();
       Call.Store known = catalog.call(new Call.WhichStore(0));
       if (known.mark() == 0 && known.used()) {
         requireOldStore();
       }
-      id.complete(new StoreId(wire.cluster(), known.mark() != 0 ? known.mark() : markStore()));
+      mark.complete(known.mark() != 0 ? known.mark() : markStore());
     }
     if (!claimed) {
       store.claim(wire.cluster()); // It shows that this worker can write.
@@ -190,6 +190,11 @@ final class StoreClaim implements AutoCloseable {
     List<String> found = claims.isEmpty() ? store.otherMarks(wire.cluster()) : claims;
     others = found;
     return !found.isEmpty();
+  }
+
+  /** See {@link StoreStamp#requireLatest}. */
+  void requireLatestStamp() throws IOException {
+    stamp.requireLatest();
   }
 
   /** See {@link StoreStamp#findStrays}. */

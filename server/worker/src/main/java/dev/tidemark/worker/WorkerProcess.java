@@ -7,6 +7,7 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
 import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.AdminServer;
+import dev.tidemark.wire.ArchiveRelay;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.DirectoryLock;
@@ -31,6 +32,7 @@ public final class WorkerProcess implements AutoCloseable {
 
   private final String address;
   private final JobLanes jobs;
+  private final StoreClaim claim;
   private final WriteService writes;
 
   /** Takes the planner's messages and sends heartbeats, off the event loop and in one order. */
@@ -72,7 +74,9 @@ public final class WorkerProcess implements AutoCloseable {
                   if (started.isDone()) {
                     started.join().received(message);
                   }
-                }));
+                },
+                ArchiveRelay.to(
+                    store.archive(() -> started.join().claim.requireLatestStamp())::serve)));
     link.keepNotes(store.tenancy()::exchangeNotes);
     Reach.show(Reach.Kind.WORKER, wire, link);
     parts.<AutoCloseable>own(control::shutdownNow);
@@ -87,7 +91,7 @@ public final class WorkerProcess implements AutoCloseable {
     ChangeBuilder builder =
         parts.own(
             new ChangeBuilder(store, names, cache, Job.Carry.KEPT_MS, recent, catalog::forUpload));
-    StoreClaim claim = parts.own(new StoreClaim(store, wire, catalog, link));
+    claim = parts.own(new StoreClaim(store, wire, catalog, link));
     var scrub = new Scrub(catalog, store, wire);
     var sweep = new Sweep(catalog, store, claim, names, scrub);
     wire.health()

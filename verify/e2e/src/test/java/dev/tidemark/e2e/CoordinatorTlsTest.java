@@ -10,6 +10,7 @@ import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,16 @@ class CoordinatorTlsTest {
     var wire = new WireOptions(tls, false, null);
     return CoordinatorProcess.start(
         new CoordinatorConfig(
-            id, members, dir.resolve(id), null, null, PlannerSettings.DEFAULTS, 1_000, wire, null));
+            id,
+            members,
+            dir.resolve(id),
+            null,
+            null,
+            PlannerSettings.DEFAULTS,
+            1_000,
+            wire,
+            null,
+            Duration.ZERO));
   }
 
   @Test

@@ -24,6 +24,7 @@ import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -272,7 +273,8 @@ class FirstCellTest {
                 WireOptions.DEFAULT,
                 first
                     .map(to -> new CoordinatorConfig.Joining(name, List.of(address(to))))
-                    .orElse(null))));
+                    .orElse(null),
+                Duration.ZERO)));
   }
 
   /** Returns once that first cell has recognised it. */

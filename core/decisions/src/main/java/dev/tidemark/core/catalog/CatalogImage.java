@@ -70,14 +70,20 @@ public record CatalogImage(
     CellDirectory.Image old =
         Objects.requireNonNullElse(
             directory, new CellDirectory.Image(new Cells(CellId.FIRST, 0, List.of()), Map.of()));
-    return with(new CellDirectory.Image(old.cells().replacing(groups), old.homes()), provenance);
+    return with(
+        new CellDirectory.Image(old.cells().replacing(groups), old.homes()), provenance, receipts);
   }
 
   public CatalogImage with(Provenance other) {
-    return with(directory, other);
+    return with(directory, other, receipts);
   }
 
-  private CatalogImage with(CellDirectory.@Nullable Image cells, Provenance other) {
+  CatalogImage with(Receipts.Image others) {
+    return with(directory, provenance, others);
+  }
+
+  private CatalogImage with(
+      CellDirectory.@Nullable Image cells, Provenance other, Receipts.Image keptReceipts) {
     return new CatalogImage(
         position,
         term,
@@ -87,7 +93,7 @@ public record CatalogImage(
         revision,
         nodes,
         collections,
-        receipts,
+        keptReceipts,
         cells,
         revisions,
         skippedEpochs,

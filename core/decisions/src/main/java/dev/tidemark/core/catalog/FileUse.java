@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  * but a collection and its drafts use each other's.
  */
 public final class FileUse {
+  /** At their usual length. */
+  private static final int EPOCHS_PER_DAY = 1_440;
+
   private FileUse() {}
 
   /** The collection and drafts that may use the files of one of this name. */
@@ -27,15 +30,16 @@ public final class FileUse {
   /**
    * Those that are neither in use nor possible to commit. A file can never be committed once its
    * upload epoch has closed, or if it has been before. One of a collection that this catalog never
-   * made is not its to judge. Nor is one from before its group was forced: the log that was lost
-   * may have named it, and it may be the only copy of its rows ({@code BreaksTest}).
+   * made is not its to judge. Nor, for a day, is one from before its group was forced: the log that
+   * was lost may have named it, and it may be the only copy of its rows ({@code BreaksTest}).
    *
    * <p>It reads the catalog at once, and leaves the pass over the segments to any thread.
    */
   public static Supplier<List<String>> unused(Catalog catalog, List<String> files) {
     var unused = new LinkedHashSet<String>();
     var makers = new HashSet<Long>();
-    long knownSince = catalog.provenance().unbrokenSince();
+    long forcedAt = catalog.provenance().unbrokenSince();
+    long knownSince = catalog.uploadEpoch() - forcedAt < EPOCHS_PER_DAY ? forcedAt : 0;
     for (String file : files) {
       FileName.parse(file)
           .filter(name -> name.collectionId() <= catalog.lastCollectionId())

@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,28 @@ import org.jspecify.annotations.Nullable;
  * @param beside the first cells that were running when it was filled. It is a copy of them, as for
  *     a trial, and has taken no place of theirs.
  * @param forks each time that its group was forced, and so may have lost its log's end
+ * @param succeeds the clusters whose place it took when it was filled from their archive. Their
+ *     running nodes and workers pass to it.
+ * @param restarts the last few times that a majority of its group started, perhaps on old disks
  */
 public record Provenance(
-    long store, long stamp, @Nullable BackupId restoredFrom, List<Long> beside, List<Fork> forks) {
+    long store,
+    long stamp,
+    @Nullable BackupId restoredFrom,
+    List<Long> beside,
+    List<Fork> forks,
+    List<Long> succeeds,
+    List<Restart> restarts) {
+  private static final int RESTARTS_KEPT = 16;
+
+  public Provenance {
+    restarts = Objects.requireNonNullElse(restarts, List.of()); // Format 4.
+    succeeds = Objects.requireNonNullElse(succeeds, List.of()); // Format 4.
+  }
+
   /** Of a catalog that has recorded nothing, which none before format 4 has. */
-  public static final Provenance NONE = new Provenance(0, 0, null, List.of(), List.of());
+  public static final Provenance NONE =
+      new Provenance(0, 0, null, List.of(), List.of(), List.of(), List.of());
 
   /**
    * Tells one backup from every other, those of the same cluster too.
@@ -44,26 +62,34 @@ public record Provenance(
    */
   public record Fork(long position, long base, long order, boolean wasNew) {}
 
+  /** The catalog went on from {@code position}, and its numbers skipped to {@code base}. */
+  public record Restart(long position, long base) {}
+
   /** What a restore puts into the image that it sends. */
   public static Provenance ofRestore(BackupId backup) {
     return ofRestore(backup, List.of());
   }
 
   public static Provenance ofRestore(BackupId backup, List<Long> beside) {
-    return new Provenance(0, 0, backup, beside, List.of());
+    return new Provenance(0, 0, backup, beside, List.of(), List.of(), List.of());
   }
 
-  Provenance inStore(long number) {
-    return new Provenance(number, stamp, restoredFrom, beside, forks);
+  public Provenance succeeding(List<Long> clusters) {
+    return new Provenance(store, stamp, restoredFrom, beside, forks, clusters, restarts);
+  }
+
+  public Provenance inStore(long number) {
+    return new Provenance(number, stamp, restoredFrom, beside, forks, succeeds, restarts);
   }
 
   Provenance stamped(long latest) {
-    return new Provenance(store, latest, restoredFrom, beside, forks);
+    return new Provenance(store, latest, restoredFrom, beside, forks, succeeds, restarts);
   }
 
   /** A restore leaves the store as it is, and with it the files that a fork has lost track of. */
   Provenance restoredFrom(Provenance backup) {
-    return new Provenance(store, stamp, backup.restoredFrom, backup.beside, forks);
+    return new Provenance(
+        store, stamp, backup.restoredFrom, backup.beside, forks, backup.succeeds, restarts);
   }
 
   /** The last collection id of a catalog that has made none. A fork raises it with the rest. */
@@ -73,7 +99,30 @@ public record Provenance(
 
   Provenance forked(Fork fork) {
     return new Provenance(
-        store, 0, restoredFrom, beside, Stream.concat(forks.stream(), Stream.of(fork)).toList());
+        store,
+        0,
+        restoredFrom,
+        beside,
+        Stream.concat(forks.stream(), Stream.of(fork)).toList(),
+        succeeds,
+        restarts);
+  }
+
+  Provenance restarted(Restart restart) {
+    Stream<Restart> recent = restarts.stream().skip(restarts.size() < RESTARTS_KEPT ? 0 : 1);
+    return new Provenance(
+        store,
+        stamp,
+        restoredFrom,
+        beside,
+        forks,
+        succeeds,
+        Stream.concat(recent, Stream.of(restart)).toList());
+  }
+
+  /** Whether a restart since the catalog had this floor went on from before this position. */
+  public boolean hasLost(long position, long floor) {
+    return restarts.stream().anyMatch(each -> each.base() > floor && each.position() < position);
   }
 
   /** Whether it has had the fork that was asked for at this base. */

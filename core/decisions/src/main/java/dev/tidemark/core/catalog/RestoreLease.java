@@ -1,5 +1,7 @@
 package dev.tidemark.core.catalog;
 
+import java.util.stream.Stream;
+
 /**
  * The right to a collection id, which a restore has while it copies that collection's files. That
  * can take far longer than an upload epoch stays open, so the sweep spares the files of an id whose
@@ -18,6 +20,8 @@ public enum RestoreLease {
   /** It was not renewed within the open epochs, or is from before a break. */
   LAPSED;
 
+  private static final String HELD_ID = "the restore of id ";
+
   public static RestoreLease of(Catalog catalog, long id) {
     Revisions revisions = catalog.revisions();
     if (revisions.of(used(id)) > 0) {
@@ -26,8 +30,16 @@ public enum RestoreLease {
     return revisions.of(held(id)) > revisions.lastBreak() ? HELD : LAPSED;
   }
 
+  /** The ids whose leases may be held. */
+  public static Stream<Long> idsIn(CatalogImage image) {
+    return Stream.ofNullable(image.revisions())
+        .flatMap(revisions -> revisions.marks().keySet().stream())
+        .filter(subject -> subject.startsWith(HELD_ID))
+        .map(subject -> Long.parseLong(subject.substring(HELD_ID.length())));
+  }
+
   static String held(long id) {
-    return "the restore of id " + id;
+    return HELD_ID + id;
   }
 
   static String used(long id) {

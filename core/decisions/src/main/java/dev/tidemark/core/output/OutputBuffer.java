@@ -38,6 +38,10 @@ public final class OutputBuffer {
     default long witnessed() {
       return Long.MAX_VALUE;
     }
+
+    default KeptStates keptStates() {
+      return KeptStates.NONE;
+    }
   }
 
   /** Past this many, records gather and then share one batch. */
@@ -122,6 +126,10 @@ public final class OutputBuffer {
   /** Whether what only catalogs from before {@code position} name may be deleted from the store. */
   public boolean isWitnessed(long position) {
     return position <= io.witnessed();
+  }
+
+  public KeptStates keptStates() {
+    return io.keptStates();
   }
 
   public int heldCount() {

@@ -364,6 +364,7 @@ final class Calls {
       case Call.Append c -> appends.append(runtimes.get(c.collection()), c);
       case Call.Admit c -> submissions.admit(runtimes.get(c.collection()), c);
       case Call.Fence c -> fence(c);
+      case Call.OldestUpload _ -> planner.uploads().oldestEpoch();
       case Call.NameEngine c ->
           statuses.status(lifecycle.nameEngine(runtimes.get(c.collection()), c));
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);

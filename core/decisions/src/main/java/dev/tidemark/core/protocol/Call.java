@@ -642,6 +642,14 @@ public sealed interface Call<R> {
 
   record FileList(List<String> files) {}
 
+  /** Asks for the oldest upload epoch of which a file may yet enter the catalog. */
+  record OldestUpload() implements Call<Long> {
+    @Override
+    public Class<Long> replyType() {
+      return Long.class;
+    }
+  }
+
   /**
    * Asks for every object in the store that these collections or their drafts cannot do without.
    */

@@ -20,6 +20,7 @@ import java.util.TreeMap;
  * @param releases the ids of the running processes, by their release
  * @param warnings what they say needs an operator, each beginning with a process's id
  * @param newestFeatureLevel above {@code featureLevel} while an upgrade has yet to be finalized
+ * @param archiveLagMs the age of the oldest change that the archive in the store lacks, in any cell
  */
 public record ClusterStatus(
     String leader,
@@ -40,7 +41,8 @@ public record ClusterStatus(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> releases,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings,
     int featureLevel,
-    int newestFeatureLevel) {
+    int newestFeatureLevel,
+    long archiveLagMs) {
   public ClusterStatus {
     releases = Objects.requireNonNullElse(releases, Map.of());
     warnings = Objects.requireNonNullElse(warnings, List.of());
@@ -81,7 +83,8 @@ public record ClusterStatus(
         Map.of(),
         List.of(),
         FeatureLevels.FIRST,
-        FeatureLevels.FIRST);
+        FeatureLevels.FIRST,
+        0);
   }
 
   /** With what the planner does not know, and its process does. */
@@ -112,7 +115,32 @@ public record ClusterStatus(
         byRelease,
         allWarnings,
         upgrade.level(),
-        upgrade.newestLevel());
+        upgrade.newestLevel(),
+        archiveLagMs);
+  }
+
+  public ClusterStatus withArchive(long lagMs, List<Problem> problems) {
+    return new ClusterStatus(
+        leader,
+        term,
+        coordinators,
+        nodesUp,
+        nodesDown,
+        workers,
+        collections,
+        rolling,
+        blocked,
+        crowded,
+        freshness,
+        recentFreshness,
+        health.plus(ClusterHealth.of(problems.stream())),
+        cells,
+        unreachable,
+        releases,
+        warnings,
+        featureLevel,
+        newestFeatureLevel,
+        lagMs);
   }
 
   /** The status of a service, of which at least one cell has answered. */
@@ -157,7 +185,8 @@ public record ClusterStatus(
         releases,
         warnings,
         all.stream().mapToInt(ClusterStatus::featureLevel).min().orElseThrow(),
-        all.stream().mapToInt(ClusterStatus::newestFeatureLevel).max().orElseThrow());
+        all.stream().mapToInt(ClusterStatus::newestFeatureLevel).max().orElseThrow(),
+        all.stream().mapToLong(ClusterStatus::archiveLagMs).max().orElseThrow());
   }
 
   public Cell asCell(String name) {

@@ -35,6 +35,8 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
     NODE_DOWN,
     /** Workers keep failing to compact a collection, or to build its indexes or summary. */
     JOBS_FAILING,
+    /** Losing the coordinators' disks would lose more than a few seconds of writes. */
+    ARCHIVE_LAGGING,
     /** A process says so of itself, as when its store fails. */
     WARNING,
     COPY_MISSING,

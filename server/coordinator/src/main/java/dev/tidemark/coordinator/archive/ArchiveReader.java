@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.LogEntry;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ArchiveStore;
@@ -61,12 +62,16 @@ public final class ArchiveReader {
     return index.snapshots().stream().map(each -> each.generation().cluster()).distinct().toList();
   }
 
-  /** The latest time that any snapshot has, or 0. Each jump of the numbers is followed by one. */
-  public long newestTimeMs() throws IOException {
-    return ArchiveIndex.read(store).snapshots().stream()
-        .mapToLong(ArchivedSnapshot::timeMs)
-        .max()
-        .orElse(0);
+  /** The base to which the numbers last jumped, or 0. Each jump is followed by a snapshot. */
+  public long highestBase() throws IOException {
+    for (ArchivedSnapshot snapshot : ArchiveIndex.read(store).snapshots().reversed()) {
+      try {
+        return Math.max(snapshot.head(store).floor(), Restore.base(snapshot.timeMs()));
+      } catch (DamagedArchiveException _) {
+        // The one before says nearly as much.
+      }
+    }
+    return 0;
   }
 
   /**
@@ -177,10 +182,10 @@ public final class ArchiveReader {
       var notes = new ArrayList<String>();
       ArchiveIndex later = index.only(each -> each.compareTo(generation) > 0);
       if (damage == null && !replay.reachedTime) {
+        later.snapshots().stream().findFirst().ifPresent(next -> requireUnpruned(generation, next));
         damage = withoutSnapshot(later);
         later.snapshots().stream()
             .findFirst()
-            .filter(next -> next.generation().sharesHistoryWith(generation))
             .ifPresent(
                 next ->
                     notes.add(
@@ -195,13 +200,26 @@ public final class ArchiveReader {
       return new ArchivedState(replay.catalog.image(), generation.cluster(), replay.timeMs, notes);
     }
 
-    /** A generation has a log only after its first snapshot, so a log alone shows a loss. */
+    /** An earlier history outlasts the first states of the next, and must not pass for those. */
+    private void requireUnpruned(Generation read, ArchivedSnapshot next) {
+      if (!next.generation().sharesHistoryWith(read) && next.generation().historyMs() < atMs) {
+        throw nothingKept(index.only(next.generation()::sharesHistoryWith));
+      }
+    }
+
+    /**
+     * A generation has a log only after its first snapshot, so a log alone shows a loss. But not at
+     * the start of a history that goes on, where it is what pruning has left.
+     */
     private @Nullable String withoutSnapshot(ArchiveIndex later) throws IOException {
       for (Generation generation : later.generations()) {
         if (!later.only(generation::equals).snapshots().isEmpty()) {
           break;
         }
-        if (!LogPart.beyond(store, generation, 0).isEmpty()) {
+        List<ArchivedSnapshot> ofHistory = index.only(generation::sharesHistoryWith).snapshots();
+        boolean isPruned =
+            !ofHistory.isEmpty() && ofHistory.getFirst().generation().compareTo(generation) > 0;
+        if (!isPruned && !LogPart.beyond(store, generation, 0).isEmpty()) {
           return generation.claimKey() + ".*.snapshot-* is missing";
         }
       }

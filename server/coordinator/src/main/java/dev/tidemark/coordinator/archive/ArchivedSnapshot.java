@@ -32,7 +32,8 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
    * @param unbrokenSince as in {@code Provenance}
    * @param oldestUpload no file of an earlier upload epoch enters the catalog after this
    */
-  record Head(List<String> parts, long unbrokenSince, long oldestUpload, long uploadEpoch) {
+  record Head(
+      List<String> parts, long unbrokenSince, long floor, long oldestUpload, long uploadEpoch) {
     long bytes() {
       return parts.stream().mapToLong(ArchiveFiles::length).sum();
     }
@@ -60,7 +61,12 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
     Format.packInto(image, out);
     out.endPart();
     var head =
-        new Head(out.keys, image.provenance().unbrokenSince(), oldestUpload, image.uploadEpoch());
+        new Head(
+            out.keys,
+            image.provenance().unbrokenSince(),
+            image.floor(),
+            oldestUpload,
+            image.uploadEpoch());
     return new Written(
         ArchiveFiles.write(
             store, ArchiveStore.INDEX + name + timeMs, Format.encode(head), out.last),

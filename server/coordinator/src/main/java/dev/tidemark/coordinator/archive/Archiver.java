@@ -1,6 +1,8 @@
 package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *       their disks hide no archive behind an empty one.
  * </ul>
  */
-public final class Archiver {
+public final class Archiver implements KeptStates {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
   private static final long SHIP_EVERY_MS = 1_000;
 
@@ -57,8 +59,12 @@ public final class Archiver {
   /** The generation that this member has found to be the one to write in a Raft term. */
   private record Tenure(long term, Generation generation) {}
 
-  /** What {@link Retention} found for a generation. */
-  private record Pruned(Generation generation, Retention.Kept kept, long atMs) {}
+  /**
+   * What {@link Retention} found for a generation.
+   *
+   * @param isFinal whether there is nothing more to prune until the next snapshot
+   */
+  private record Pruned(Generation generation, Retention.Kept kept, long atMs, boolean isFinal) {}
 
   private final Host host;
   private final ArchiveStore store;
@@ -133,7 +139,7 @@ public final class Archiver {
   }
 
   private void takeOver(long term) throws IOException {
-    var _ = host.confirmLead(); // Its planner's first batch is then in the log.
+    var _ = host.confirmLead(); // Any skip or break that it owes is then in the log.
     ArchiveIndex all = ArchiveIndex.read(store);
     ArchiveIndex own = all.only(generation -> generation.cluster() == host.cluster());
     Optional<Generation> heard = log.progress().map(ArchiveProgress::generation);
@@ -142,8 +148,7 @@ public final class Archiver {
       return;
     }
     heard.ifPresent(log::abandon);
-    var generation =
-        new Generation(all.highestNumber() + 1, host.cluster(), historyAfter(own, term));
+    var generation = new Generation(all.highestNumber() + 1, host.cluster(), historyAfter(own));
     var _ = store.put(generation.claimKey(), CLAIM, null);
     long oldestUpload = host.confirmLead();
     CatalogImage image = host.committed();
@@ -166,18 +171,17 @@ public final class Archiver {
   }
 
   /** The cluster's last history if this log has all of that, and otherwise a new one. */
-  private long historyAfter(ArchiveIndex own, long term) throws IOException {
+  private long historyAfter(ArchiveIndex own) throws IOException {
     if (own.snapshots().isEmpty()) {
       return unixTimeMs.getAsLong();
     }
     ArchivedSnapshot last = own.snapshots().getLast();
     long lastHistory = last.generation().historyMs();
-    Tenure before = tenure;
-    boolean wroteIt =
-        before != null && before.term() == term && before.generation().historyMs() == lastHistory;
+    Provenance now = host.committed().provenance();
     try {
-      if (last.head(store).unbrokenSince() == host.committed().provenance().unbrokenSince()
-          && (wroteIt || own.end(store).position() <= log.termStartedAt())) {
+      ArchivedSnapshot.Head head = last.head(store);
+      if (head.unbrokenSince() == now.unbrokenSince()
+          && !now.hasLost(own.end(store).position(), head.floor())) {
         return lastHistory;
       }
     } catch (DamagedArchiveException e) {
@@ -225,7 +229,7 @@ public final class Archiver {
     long listingMs = ObjectStore.LISTING_PERIOD.toMillis();
     return last == null
         || !last.generation().equals(generation)
-        || (last.kept().expires()
+        || (!last.isFinal()
             && hasPassed(
                 historyMs > 0 ? Math.min(historyStepMs(), listingMs) : listingMs, last.atMs()));
   }
@@ -233,8 +237,9 @@ public final class Archiver {
   private void prune(ArchiveProgress progress) throws IOException {
     long nowMs = unixTimeMs.getAsLong();
     Retention.Plan plan = retention.plan(progress, nowMs);
-    pruned = new Pruned(progress.generation(), plan.kept(), nowMs);
+    pruned = new Pruned(progress.generation(), plan.kept(), nowMs, false);
     retention.carryOut(plan);
+    pruned = new Pruned(progress.generation(), plan.kept(), nowMs, !plan.kept().expires());
   }
 
   /** A clock that is set back makes things due early, and not late. */
@@ -242,10 +247,7 @@ public final class Archiver {
     return Math.abs(unixTimeMs.getAsLong() - sinceMs) >= periodMs;
   }
 
-  /**
-   * The files that the catalog had stopped using by this position may be deleted, but for those
-   * that the archive {@link #needs}.
-   */
+  @Override
   public long releasedThrough() {
     Tenure own = tenure;
     Pruned last = pruned;
@@ -257,9 +259,7 @@ public final class Archiver {
         : 0;
   }
 
-  /**
-   * Whether a kept state before the latest may use the file. Ask {@link #releasedThrough} first.
-   */
+  @Override
   public boolean needs(String file) {
     Pruned last = pruned;
     return last == null

@@ -84,8 +84,7 @@ final class Retention {
     var cuts = new ArrayList<Cut>();
     var earlier = new ArrayList<Needs>();
     for (ArchiveIndex history : earlierHistories(index, own)) {
-      if (history.snapshots().isEmpty()
-          || nowMs - endedAtMs(history, index, own) > Math.max(EARLIER_HISTORY_MS, historyMs)) {
+      if (nowMs - endedAtMs(history, index, own) > Math.max(EARLIER_HISTORY_MS, historyMs)) {
         history.generations().forEach(generation -> cuts.add(Cut.all(generation)));
       } else {
         needsOf(history, 0, true).ifPresent(earlier::add);

@@ -56,7 +56,6 @@ public final class UnarchivedLog {
   /** The time of the oldest change that was dropped before it was archived. */
   private long droppedSinceMs = NEVER;
 
-  private long termStartedAt;
   private boolean hasHadCollections;
 
   public UnarchivedLog(long maxBytes, LongSupplier unixTimeMs) {
@@ -72,9 +71,6 @@ public final class UnarchivedLog {
     for (CatalogRecord record : batch.records()) {
       isChange |= !(record instanceof CatalogRecord.EpochStarted);
       mayFollowALoss |= record instanceof CatalogRecord.NumbersSkipped;
-      if (record instanceof CatalogRecord.TermStarted) {
-        termStartedAt = batch.position();
-      }
     }
     var held = new Held(new LogPart.Entry(unixTimeMs.getAsLong(), encoded), Point.of(catalog));
     if (mayFollowALoss || held.bytes() > ArchiveFiles.MAX_BYTES || !catalog.hasHadCollections()) {
@@ -188,14 +184,10 @@ public final class UnarchivedLog {
     return start.position() + entries.size();
   }
 
-  /** The position from which the latest planner began. */
-  synchronized long termStartedAt() {
-    return termStartedAt;
-  }
-
-  /** The age of the oldest change that the archive lacks, or 0. */
+  /** The age of the oldest change that the archive lacks. It is 0 only if there is none. */
   public synchronized long lagMs() {
-    return Math.max(0, unixTimeMs.getAsLong() - unarchivedSinceMs());
+    long sinceMs = unarchivedSinceMs();
+    return sinceMs == NEVER ? 0 : Math.max(1, unixTimeMs.getAsLong() - sinceMs);
   }
 
   private long unarchivedSinceMs() {

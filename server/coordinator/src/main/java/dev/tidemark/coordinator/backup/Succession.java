@@ -49,7 +49,7 @@ record Succession(LiveCatalog catalog, long cluster, ObjectStore store, boolean 
     store.removeOtherMarks(cluster);
   }
 
-  private void requireStopped(Set<Long> tenants) throws IOException {
+  void requireStopped(Set<Long> tenants) throws IOException {
     for (long tenant : tenants) {
       requireStopped(
           new Coordinators(tenant, store.tenancy().addresses(tenant)),

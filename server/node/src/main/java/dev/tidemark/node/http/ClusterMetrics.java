@@ -107,6 +107,10 @@ final class ClusterMetrics {
             "tidemark_cluster_warnings",
             "Warnings in the cluster's status.",
             cluster.warnings().size()),
+        Gauges.of(
+            "tidemark_cluster_archive_lag_seconds",
+            "The age of the oldest change that the archive lacks.",
+            cluster.archiveLagMs() / 1e3),
         Gauges.of("tidemark_cluster_workers", "Live workers.", cluster.workers()),
         Gauges.by(
             "tidemark_cluster_collections",

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,31 @@ public final class ObjectStore implements Closeable {
   /** Shuts every other cluster out of this store. */
   public void removeOtherMarks(long cluster) throws IOException {
     backend.delete(otherMarks(cluster));
+  }
+
+  /**
+   * Gives the store to a cluster that is restored in the place of others. Their processes pass to
+   * it, and each goes on looking for the number that it knows, so every mark is renamed.
+   *
+   * @param heir with the mark that its catalog will record, or 0
+   */
+  public void inherit(StoreId heir, Set<Long> from) throws IOException {
+    List<String> others =
+        otherMarks(heir.cluster()).stream()
+            .filter(key -> StoreId.clusterOf(key).filter(from::contains).isPresent())
+            .toList();
+    for (long number :
+        Stream.concat(Stream.of(heir), others.stream().flatMap(key -> StoreId.of(key).stream()))
+            .map(StoreId::mark)
+            .distinct()
+            .toList()) {
+      if (number != 0) {
+        mark(new StoreId(heir.cluster(), number));
+      }
+    }
+    claim(heir.cluster());
+    backend.delete(others);
+    backend.delete(from.stream().map(ObjectStore::claimKey).toList());
   }
 
   /** Whether the place has another cluster's claim or mark, and not this one's claim. */

@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
  */
 public record StoreId(long cluster, long mark) {
   static final String FOLDER = "stores/";
-  private static final Pattern KEY = Pattern.compile(FOLDER + "([0-9a-f]{1,16})\\.[0-9a-f]+");
+  private static final Pattern KEY =
+      Pattern.compile(FOLDER + "([0-9a-f]{1,16})\\.([0-9a-f]{1,16})");
 
   /** Says which store is the cluster's. It may block. */
   public interface Source {
@@ -27,9 +28,16 @@ public record StoreId(long cluster, long mark) {
 
   /** Whose mark a file in the folder is, if it is one. */
   static Optional<Long> clusterOf(String key) {
+    return of(key).map(StoreId::cluster);
+  }
+
+  static Optional<StoreId> of(String key) {
     Matcher mark = KEY.matcher(key);
     return mark.matches()
-        ? Optional.of(Long.parseUnsignedLong(mark.group(1), 16))
+        ? Optional.of(
+            new StoreId(
+                Long.parseUnsignedLong(mark.group(1), 16),
+                Long.parseUnsignedLong(mark.group(2), 16)))
         : Optional.empty();
   }
 

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>If another cluster's coordinators take those addresses, the process is shut out, unless that
  * cluster has never had a collection. Coordinators that have lost their disks come back like that,
  * and the nodes then hold the only rows that anyone can search until the restore (LostDisksTest).
+ * If that is from their own cluster's archive, they pass to the restored cluster.
  */
 final class Belonging {
   private static final Logger LOG = LoggerFactory.getLogger(Belonging.class);
@@ -39,6 +40,7 @@ final class Belonging {
   /** Whether each other cluster has had a collection, by its own word. One that has stays so. */
   private final Map<Long, Boolean> used = new HashMap<>();
 
+  private long successor = Wire.NO_CLUSTER;
   private long firstNamedMs;
   private long newestNamedMs;
   private volatile @Nullable String whyShutOut;
@@ -60,7 +62,7 @@ final class Belonging {
   /** Joins a cluster if it is now clear which, and says whether it did. */
   boolean join() {
     if (wire.cluster() != Wire.NO_CLUSTER) {
-      return false;
+      return passToSuccessor();
     }
     for (long cluster : clusters.values()) {
       int votes = Collections.frequency(clusters.values(), cluster);
@@ -72,12 +74,27 @@ final class Belonging {
     return false;
   }
 
+  private boolean passToSuccessor() {
+    if (successor == wire.cluster()
+        || 2 * Collections.frequency(clusters.values(), successor) <= given.size()) {
+      return false;
+    }
+    LOG.info("{} passes to the cluster that was restored in the place of its own", wire.id());
+    wire.passToCluster(successor);
+    used.clear();
+    return true;
+  }
+
   private boolean hasWaited() {
     return wire.nowMs() - firstNamedMs >= PATIENCE_MS;
   }
 
-  void heardFromStranger(long cluster, boolean hasHadCollections) {
-    used.merge(cluster, hasHadCollections, Boolean::logicalOr);
+  void heardFromStranger(long cluster, CoordinatorLink.Stranger said) {
+    if (cluster == wire.cluster()) {
+      return; // It has passed to that one since it asked.
+    }
+    used.merge(cluster, said.hasHadCollections(), Boolean::logicalOr);
+    successor = said.succeeds().contains(wire.cluster()) ? cluster : successor;
   }
 
   void admitted(String address, @Nullable String refusal) {

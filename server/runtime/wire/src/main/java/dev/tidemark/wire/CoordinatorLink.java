@@ -31,8 +31,15 @@ public final class CoordinatorLink implements AutoCloseable {
    * What a process asks another cluster's coordinator, for its {@link Belonging}. It takes any
    * value.
    */
-  public static final Method<Boolean, Boolean> HAS_HAD_COLLECTIONS =
-      Method.of(27, Boolean.class, Boolean.class);
+  public static final Method<Boolean, Stranger> ASK_STRANGER =
+      Method.of(27, Boolean.class, Stranger.class);
+
+  /**
+   * What another cluster says of itself.
+   *
+   * @param succeeds the clusters in whose place it was restored from the archive
+   */
+  public record Stranger(boolean hasHadCollections, List<Long> succeeds) {}
 
   private static final long REDIAL_MS = 100;
 
@@ -252,8 +259,13 @@ public final class CoordinatorLink implements AutoCloseable {
       return CompletableFuture.completedFuture(true);
     }
     return connection
-        .call(HAS_HAD_COLLECTIONS, true, ASK_AGAIN_MS)
-        .thenAcceptAsync(has -> belonging.heardFromStranger(cluster, has), loop);
+        .call(ASK_STRANGER, true, ASK_AGAIN_MS)
+        .thenAcceptAsync(
+            said -> {
+              belonging.heardFromStranger(cluster, said);
+              review();
+            },
+            loop);
   }
 
   /**

@@ -47,8 +47,12 @@ final class Identity {
   void join(long joined) {
     long before = cluster.compareAndExchange(Wire.NO_CLUSTER, joined);
     if (before != Wire.NO_CLUSTER && before != joined) {
-      throw new IllegalStateException("a process belongs to one cluster for life");
+      throw new IllegalStateException("this process already belongs to another cluster");
     }
+  }
+
+  void passTo(long successor) {
+    cluster.set(successor);
   }
 
   int level() {

@@ -90,6 +90,15 @@ public final class Reach {
     return new Count(count(Kind.NODE), count(Kind.WORKER));
   }
 
+  /** Those of one kind that it reaches now. */
+  public List<Connection> connections(Kind kind) {
+    return contacts.values().stream()
+        .filter(each -> each.kind() == kind)
+        .map(Contact::connection)
+        .filter(each -> !each.isClosed() && each.silentMs() < Timing.SILENCE_MS)
+        .toList();
+  }
+
   private Peers count(Kind kind) {
     long nowMs = nowMs();
     List<Contact> all = contacts.values().stream().filter(each -> each.kind() == kind).toList();

@@ -157,9 +157,14 @@ public final class Wire implements AutoCloseable {
     return self.cluster();
   }
 
-  /** From now on this process talks only to that cluster's. It can never join another. */
+  /** From now on this process talks only to that cluster's. */
   public void joinCluster(long cluster) {
     self.join(cluster);
+  }
+
+  /** The one way to leave a cluster: for the one that was restored in its place. */
+  void passToCluster(long successor) {
+    self.passTo(successor);
   }
 
   /**

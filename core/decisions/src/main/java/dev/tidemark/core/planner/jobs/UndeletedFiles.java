@@ -8,8 +8,8 @@ import java.util.Queue;
 
 /**
  * The files that the catalog has stopped using, each of which waits until that is {@linkplain
- * OutputBuffer#isWitnessed witnessed}. A lone coordinator could otherwise start on a copy of its
- * directory that names deleted segments ({@code OldCopyTest}).
+ * OutputBuffer#isWitnessed witnessed} and archived. A copy of a lone coordinator's directory, or
+ * the archive, could otherwise name deleted segments ({@code OldCopyTest}, {@code ArchiveTest}).
  */
 final class UndeletedFiles {
   /** Bounds the list while the store takes no deletes. A sweep finds the files beyond it. */
@@ -31,7 +31,10 @@ final class UndeletedFiles {
   }
 
   boolean hasDeletable() {
-    return !waiting.isEmpty() && output.isWitnessed(waiting.element().position());
+    Unused oldest = waiting.peek();
+    return oldest != null
+        && output.isWitnessed(oldest.position())
+        && oldest.position() <= output.keptStates().releasedThrough();
   }
 
   List<String> takeDeletable(int limit) {
@@ -39,6 +42,7 @@ final class UndeletedFiles {
     while (files.size() < limit && hasDeletable()) {
       files.add(waiting.remove().file());
     }
+    files.removeIf(output.keptStates()::needs); // A sweep finds them once their time is over.
     return files;
   }
 }

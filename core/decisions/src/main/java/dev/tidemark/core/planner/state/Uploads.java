@@ -42,6 +42,11 @@ public final class Uploads {
         : catalog.uploadFloor();
   }
 
+  /** The oldest upload epoch whose files any call may yet name. */
+  public long oldestEpoch() {
+    return byJob.values().stream().mapToLong(Kept::floor).reduce(catalog.uploadFloor(), Math::min);
+  }
+
   /** Those of the files that no running job may have made. */
   public List<String> withoutKept(List<String> files) {
     var floors = new HashMap<Long, Long>();

@@ -1,0 +1,150 @@
+package dev.tidemark.coordinator.archive;
+
+import dev.tidemark.core.output.KeptStates;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.Problem;
+import dev.tidemark.wire.Handlers;
+import dev.tidemark.wire.Periodic;
+import dev.tidemark.wire.Reach;
+import dev.tidemark.wire.Topic;
+import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a coordinator's {@link Archiver} its threads and its network. */
+public final class ArchiveService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveService.class);
+  private static final Topic<ArchiveProgress> PROGRESS = Topic.of(36, ArchiveProgress.class);
+  private static final long STEP_MS = 100;
+  private static final long TELL_EVERY_MS = 500;
+  private static final long RETRY_MS = 500;
+
+  /** A lag above this is a problem. A failover or a slow request causes less. */
+  private static final long ALLOWED_LAG_MS = 10_000;
+
+  /** How long a sweep waits for the archive, before it leaves its files to the next sweep. */
+  private static final long SWEEP_PATIENCE_MS = 5_000;
+
+  private final UnarchivedLog log;
+  private final Archiver archiver;
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile @Nullable String lastFailure;
+
+  public ArchiveService(Archiver.Host host, Reach reach, UnarchivedLog log, Duration history) {
+    this.log = log;
+    archiver = new Archiver(host, new RelayedStore(reach), log, history, System::currentTimeMillis);
+  }
+
+  /** Starts its threads. {@code others} gives the addresses of the group's other members. */
+  public void start(Wire wire, Supplier<List<String>> others) {
+    repeat("archive-log", archiver::ship);
+    repeat("archive-snapshots", archiver::maintain);
+    Runnable tell =
+        () ->
+            archiver
+                .ownProgress()
+                .ifPresent(
+                    news ->
+                        others
+                            .get()
+                            .forEach(address -> wire.connection(address).send(PROGRESS, news)));
+    var _ = Periodic.schedule(wire.eventLoop(), tell, 0, TELL_EVERY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  public Handlers addTo(Handlers handlers) {
+    return handlers.receive(PROGRESS, (_, news) -> log.adopt(news));
+  }
+
+  public KeptStates keptStates() {
+    return archiver;
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private void repeat(String name, Step step) {
+    Runnable loop =
+        () -> {
+          try {
+            while (true) {
+              Thread.sleep(succeeds(step) ? STEP_MS : RETRY_MS);
+            }
+          } catch (InterruptedException _) {
+            // Closed.
+          }
+        };
+    threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
+  }
+
+  private boolean succeeds(Step step) {
+    try {
+      step.run();
+      if (log.lagMs() < RETRY_MS) {
+        lastFailure = null;
+      }
+      return true;
+    } catch (IOException | TidemarkException e) {
+      LOG.debug("The archive tries again", e);
+      lastFailure = e.getMessage();
+    } catch (RuntimeException e) {
+      if (!e.toString().equals(lastFailure)) {
+        LOG.error("The archive failed, and tries again", e);
+      }
+      lastFailure = e.toString();
+    }
+    return false;
+  }
+
+  /** Those that no kept state needs, of files that the committed catalog does not use. */
+  public CompletableFuture<Call.FileList> deletable(Call.FileList unused) {
+    return deletable(unused.files(), log.position(), SWEEP_PATIENCE_MS)
+        .thenApply(Call.FileList::new);
+  }
+
+  private CompletableFuture<List<String>> deletable(
+      List<String> unused, long position, long patienceMs) {
+    if (unused.isEmpty() || patienceMs <= 0) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return archiver.releasedThrough() >= position
+        ? CompletableFuture.completedFuture(
+            unused.stream().filter(file -> !archiver.needs(file)).toList())
+        : CompletableFuture.completedFuture(patienceMs - STEP_MS)
+            .thenComposeAsync(
+                left -> deletable(unused, position, left),
+                CompletableFuture.delayedExecutor(STEP_MS, TimeUnit.MILLISECONDS));
+  }
+
+  public ClusterStatus addTo(ClusterStatus status) {
+    long lagMs = log.lagMs();
+    if (lagMs <= ALLOWED_LAG_MS) {
+      return status.withArchive(lagMs, List.of());
+    }
+    var problem =
+        new Problem(
+            Problem.Kind.ARCHIVE_LAGGING,
+            "",
+            "the archive lacks the changes of the last %d s: %s"
+                .formatted(
+                    lagMs / 1_000, Objects.requireNonNullElse(lastFailure, "the store is slow")),
+            "mend the store, or give it room. Until then only the coordinators' disks have those changes, and no file is deleted");
+    return status.withArchive(lagMs, List.of(problem));
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

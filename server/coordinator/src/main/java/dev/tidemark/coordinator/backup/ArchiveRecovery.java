@@ -1,0 +1,173 @@
+package dev.tidemark.coordinator.backup;
+
+import dev.tidemark.coordinator.archive.ArchiveReader;
+import dev.tidemark.coordinator.archive.ArchivedState;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.FileUse;
+import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * Fills new coordinators from the archive, in the place of the cluster that wrote it. No object is
+ * copied. Everything is checked first. Then the old cluster is evicted, the store passes to the new
+ * one, and the catalog is committed. After a failure it can be run again.
+ */
+public final class ArchiveRecovery {
+  private static final int FILES_PER_PAGE = 10_000;
+  private static final int NAMED_LOSSES = 5;
+
+  /** What was restored, and what else the operator should know, as sentences. */
+  public record Result(Manifest manifest, List<String> notes) {}
+
+  private final LiveCatalog catalog;
+  private final ObjectStore store;
+  private final boolean assumeStopped;
+  private final LongSupplier unixTimeMs;
+  private final ArchiveReader reader;
+
+  /** {@code assumeStopped} is the operator's word that the old coordinators take no calls. */
+  public ArchiveRecovery(
+      LiveCatalog catalog, ObjectStore store, boolean assumeStopped, LongSupplier unixTimeMs) {
+    this.catalog = catalog;
+    this.store = store;
+    this.assumeStopped = assumeStopped;
+    this.unixTimeMs = unixTimeMs;
+    reader = new ArchiveReader(store.archive());
+  }
+
+  public Result restore(ArchiveReader.Wanted wanted) throws IOException {
+    CatalogImage live = catalog.image();
+    Coordinators own = catalog.coordinators();
+    ArchivedState state = reader.read(wanted);
+    var notes = new ArrayList<>(state.notes());
+    CatalogImage image = withFilesInStore(state.image(), wanted.upToDamage(), notes);
+    long base =
+        baseAbove(live, image, Math.max(Restore.base(state.timeMs()), reader.highestBase()));
+    if (live.provenance().store() != 0) {
+      Recovery.requireOwn(catalog, store, new StoreId(own.group(), live.provenance().store()));
+    }
+    var manifest =
+        new Manifest(
+            image, state.timeMs(), state.cluster(), store.tenancy().addresses(state.cluster()));
+    var succession = new Succession(catalog, own.group(), store, assumeStopped);
+    List<Long> marked = store.tenancy().marked();
+    // Another cluster shares its files only by a restore, and that would have taken its mark.
+    var old = new TreeSet<>(marked.contains(state.cluster()) ? List.of() : marked);
+    old.add(state.cluster());
+    old.remove(own.group());
+    succession.requireStopped(old);
+    var place = new FirstCellsPlace(catalog, own.group(), base, manifest, List.of(), assumeStopped);
+    place.require(live);
+
+    takeStore(own, old, succession, image.provenance().store());
+    // A cluster that was only assumed to be stopped could delete files until now.
+    var _ = withFilesInStore(image, false, notes);
+    CatalogImage placed = place.take(catalog.image());
+    // An earlier attempt may have taken the mark of the cluster that the nodes are in.
+    reader.clusters().stream().filter(each -> !marked.contains(each)).forEach(old::add);
+    Provenance provenance =
+        placed.provenance().inStore(image.provenance().store()).succeeding(List.copyOf(old));
+    catalog.restore(
+        placed.with(provenance),
+        Math.max(base, Restore.base(unixTimeMs.getAsLong())),
+        new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
+    return new Result(manifest, notes);
+  }
+
+  private long baseAbove(CatalogImage live, CatalogImage archived, long used) {
+    long base = Restore.base(unixTimeMs.getAsLong());
+    Optional<String> obstacle =
+        base <= used
+            ? Optional.of(
+                "this machine's clock is behind that of the coordinator that last wrote the archive")
+            : Restore.obstacle(live, archived, base);
+    if (obstacle.isPresent()) {
+      throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
+    }
+    return base;
+  }
+
+  /**
+   * The image, if the store has all its files. With {@code leavesOut}, it does without the
+   * collections that lack some.
+   */
+  private CatalogImage withFilesInStore(CatalogImage image, boolean leavesOut, List<String> notes)
+      throws IOException {
+    Map<String, String> lost = lostFiles(image);
+    if (lost.isEmpty()) {
+      return image;
+    }
+    if (!leavesOut) {
+      throw new IOException(
+          "the store lacks files that %d of that state's collections need: %s. Choose a time within the coordinators' --history, or put the files back. Or add --up-to-damage to restore all the other collections"
+              .formatted(
+                  lost.size(),
+                  lost.entrySet().stream()
+                      .limit(NAMED_LOSSES)
+                      .map(each -> each.getValue() + " of " + each.getKey())
+                      .collect(Collectors.joining(", "))));
+    }
+    lost.forEach(
+        (name, file) -> notes.add("%s is left out, since %s is missing.".formatted(name, file)));
+    var rest = new Catalog(image);
+    for (String name : lost.keySet()) {
+      FileUse.kin(rest, name)
+          .reversed()
+          .forEach(each -> rest.replay(new CatalogRecord.Dropped(each.spec().name())));
+    }
+    return rest.image();
+  }
+
+  /** One missing file of each collection that has any. */
+  private Map<String, String> lostFiles(CatalogImage image) throws IOException {
+    var listed = new HashSet<String>();
+    String next = null;
+    do {
+      ObjectStore.Page page = store.list(next, FILES_PER_PAGE);
+      listed.addAll(page.whole());
+      next = page.next();
+    } while (next != null);
+    var lost = new TreeMap<String, String>();
+    for (CollectionState state : image.collections()) {
+      for (StoredObject object : FileUse.needed(Restore.essence(state))) {
+        if (!listed.contains(object.file()) && store.isMissing(object)) {
+          lost.put(DraftName.owner(state.spec().name()), object.file());
+          break;
+        }
+      }
+    }
+    return lost;
+  }
+
+  /** Without its mark, a cluster can neither delete a file nor begin a generation. */
+  private void takeStore(Coordinators own, Set<Long> old, Succession succession, long archivedMark)
+      throws IOException {
+    for (long cluster : old) {
+      store.tenancy().evict(cluster);
+    }
+    succession.requireStopped(old); // One that has started since the last look has not seen that.
+    store.tenancy().addAddresses(own.group(), own.addresses());
+    store.inherit(new StoreId(own.group(), archivedMark), old);
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tidemark.coordinator.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the archive costs, and what a reader makes of a damaged one. */
+class ArchiveTest {
+  private static final ArchiveReader.Wanted UP_TO_DAMAGE =
+      new ArchiveReader.Wanted(Long.MAX_VALUE, 0, true);
+
+  private final ArchivingGroup group = new ArchivingGroup(Duration.ZERO, 1 << 20);
+  private final MemoryArchive store = group.store;
+  private final ArchiveReader reader = new ArchiveReader(store);
+
+  private void writeFor(int seconds) throws IOException {
+    if (!group.catalog.hasHadCollections()) {
+      group.create("shop");
+      group.second();
+    }
+    for (int second = 0; second < seconds; second++) {
+      group.append("shop");
+      group.second();
+    }
+  }
+
+  private long latestPosition() throws IOException {
+    return reader.read(ArchiveReader.Wanted.LATEST).image().position();
+  }
+
+  private void flipABitOf(String key) {
+    Objects.requireNonNull(store.files.get(key))[3] ^= 1;
+  }
+
+  @Test
+  void anEmptyOrIdleClusterWritesNothing() throws IOException {
+    group.second();
+    assertThat(store.files).isEmpty();
+    writeFor(3);
+    int before = store.writes;
+    for (int minute = 0; minute < 100; minute++) {
+      group.nowMs += 60_000;
+      group.commit(new CatalogRecord.EpochStarted());
+      group.second();
+    }
+    assertThat(store.writes).isEqualTo(before);
+    assertThat(group.leader().unarchived.lagMs()).isZero();
+    assertThat(group.leader().archiver.releasedThrough()).isEqualTo(group.catalog.position());
+  }
+
+  @Test
+  void steadyWritesCostAboutOneStoreWriteASecondAndTheArchiveLevelsOff() throws IOException {
+    writeFor(1_000);
+    assertThat(store.writes).isBetween(1_000, 1_050);
+    assertThat(store.files).hasSizeLessThan(270);
+    assertThat(latestPosition()).isEqualTo(group.catalog.position());
+  }
+
+  @Test
+  void aNewLeaderGoesOnWithoutASnapshot() throws IOException {
+    writeFor(3);
+    group.append("shop");
+    group.elect(1);
+    group.second();
+    assertThat(store.keys("histories/.*snapshot")).hasSize(1);
+    assertThat(latestPosition()).isEqualTo(group.catalog.position());
+  }
+
+  @Test
+  void anOutageLongerThanTheBacklogHoldsDeletesAndEndsWithASnapshot() throws IOException {
+    group.create("shop");
+    group.seal("shop");
+    group.second();
+    Set<String> archived = Set.copyOf(group.files);
+    long beganMs = group.nowMs + 1;
+    for (int change = 0; change < 3_000; change++) {
+      group.compact("shop");
+      group.leader().deleteFiles();
+    }
+    assertThat(group.leader().unarchived.progress()).isEmpty();
+    assertThat(group.leader().unarchived.lagMs()).isEqualTo(group.nowMs - beganMs);
+    assertThat(group.files).containsAll(archived);
+    group.second();
+    assertThat(latestPosition()).isEqualTo(group.catalog.position());
+    assertThat(group.files).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBadPartOfTheLogIsNamedAndRestoredUpToOnRequest(boolean missing) throws IOException {
+    writeFor(5);
+    long before = group.catalog.position();
+    writeFor(5);
+    String key = store.keys("log").get(5);
+    if (missing) {
+      store.files.remove(key);
+    } else {
+      flipABitOf(key);
+    }
+    assertThatThrownBy(this::latestPosition)
+        .hasMessageContainingAll(missing ? before + " is missing" : key, "--up-to-damage");
+    assertThat(reader.read(UP_TO_DAMAGE).image().position()).isEqualTo(before);
+  }
+
+  @Test
+  void theLogLeadsPastADamagedSnapshot() throws IOException {
+    writeFor(300);
+    List<String> snapshots = store.keys("archive/.*snapshot");
+    flipABitOf(snapshots.getLast());
+    assertThat(latestPosition()).isEqualTo(group.catalog.position());
+    flipABitOf(snapshots.getFirst());
+    assertThatThrownBy(() -> reader.read(UP_TO_DAMAGE))
+        .hasMessageContainingAll(snapshots.getLast(), "No earlier state");
+  }
+
+  @Test
+  void anOlderGenerationDoesNotPassForOneThatHasLostItsIndex() throws IOException {
+    writeFor(3);
+    long before = group.catalog.position();
+    group.startOn(group.catalog);
+    writeFor(3);
+    store.keys("histories/0*2-").forEach(store.files::remove);
+    assertThatThrownBy(this::latestPosition).hasMessageContaining("histories/0000000002-");
+    assertThat(reader.read(UP_TO_DAMAGE).image().position()).isEqualTo(before);
+  }
+
+  @Test
+  void anArchiveThatWasDeletedIsBegunAgain() throws IOException {
+    writeFor(3);
+    store.files.clear();
+    assertThatThrownBy(() -> writeFor(1)).isInstanceOf(DamagedArchiveException.class);
+    group.second();
+    assertThat(latestPosition()).isEqualTo(group.catalog.position());
+  }
+
+  @Test
+  void aClusterMadeOnEmptyCoordinatorsNeitherHidesNorPrunesTheOldOne() throws IOException {
+    writeFor(3);
+    long old = group.catalog.position();
+    store.files.put("stores/1.a", new byte[1]);
+    store.files.put("stores/2.b", new byte[1]);
+    group.cluster = 2;
+    group.startOn(new Catalog());
+    writeFor(1);
+    group.nowMs += 2 * Retention.EARLIER_HISTORY_MS;
+    writeFor(300);
+    assertThatThrownBy(this::latestPosition).hasMessageContaining("--of-cluster");
+    assertThat(reader.read(new ArchiveReader.Wanted(Long.MAX_VALUE, 1, false)).image().position())
+        .isEqualTo(old);
+  }
+}

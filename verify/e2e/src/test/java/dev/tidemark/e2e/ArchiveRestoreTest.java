@@ -1,0 +1,108 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Role;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Every coordinator loses its disk, while the nodes, the worker and the store go on. */
+@Tag("slow")
+class ArchiveRestoreTest {
+  private static final String SHOP = "/v1/collections/shop";
+
+  @Test
+  void runningNodesServeTheLatestStateAndThenAnEarlierOne() {
+    try (LocalCluster cluster =
+        Clusters.named("archive-restore")
+            .nodes(2)
+            .arguments(Role.COORDINATOR, "--history", "1h")
+            .start()) {
+      var http = new Http(cluster.process("n1").url());
+      var cli =
+          new Cli(
+              List.of(
+                  "--archive=" + cluster.dir().resolve("store"),
+                  "--coordinators=" + cluster.process("c1").address()));
+      http.put(SHOP, "{\"shards\": 2, \"fields\": {}}").ok();
+      write(http, "in a segment");
+      compact(http);
+      write(http, "in the tail");
+      awaitArchive(http);
+      Instant earlier = Instant.now();
+      compact(http);
+      long highest = write(http, "later");
+      awaitArchive(http);
+      assertThat(cli.fails("restore")).contains("a restore needs a new one");
+
+      loseDisks(cluster);
+      assertThat(cli.fails("restore", "--at=2020-01-01T00:00:00Z")).contains("goes back only to");
+      assertThat(cli.ok("restore")).contains("Restored 1 collection");
+      awaitRows(cluster, "in a segment", "in the tail", "later");
+      long next = write(http, "after the restore");
+      assertThat(next).isGreaterThan(highest);
+      awaitRows(cluster, "in a segment", "in the tail", "later", "after the restore");
+
+      loseDisks(cluster);
+      cluster.process("w1").restart(); // It joins the empty cluster, and marks the store for it.
+      cli.ok("restore", "--at=" + earlier);
+      awaitRows(cluster, "in a segment", "in the tail");
+      assertThat(write(http, "last")).isGreaterThan(next);
+      compact(http);
+      awaitRows(cluster, "in a segment", "in the tail", "last");
+      assertThat(http.post(SHOP + "/search", "{\"min_change\": " + next + "}").status())
+          .isEqualTo(409);
+      awaitArchive(http);
+    }
+  }
+
+  private static void loseDisks(LocalCluster cluster) {
+    cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
+    cluster.processes(Role.COORDINATOR).forEach(LocalProcess::start);
+    cluster.processes(Role.COORDINATOR).forEach(LocalProcess::awaitReady);
+  }
+
+  private static long write(Http http, String id) {
+    return untilDone(() -> http.post(SHOP + "/rows", "{\"id\": \"" + id + "\"}"))
+        .get("change")
+        .asLong();
+  }
+
+  private static void compact(Http http) {
+    var _ = untilDone(() -> http.post(SHOP + "/compact", ""));
+    Eventually.holds(
+        () -> assertThat(http.get(SHOP).ok().get("state").asString()).isEqualTo("settled"));
+  }
+
+  private static JsonNode untilDone(Supplier<Http.Reply> call) {
+    var replies = new ArrayList<JsonNode>();
+    Eventually.holds(() -> replies.add(call.get().ok()));
+    return replies.getLast();
+  }
+
+  private static void awaitArchive(Http http) {
+    Eventually.holds(
+        () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+  }
+
+  private static void awaitRows(LocalCluster cluster, String... ids) {
+    for (LocalProcess node : cluster.nodes()) {
+      Eventually.holds(
+          () ->
+              assertThat(
+                      new Http(node.url())
+                          .post(SHOP + "/search", "{}")
+                          .ok()
+                          .get("hits")
+                          .findValuesAsString("id"))
+                  .containsOnly(ids));
+    }
+  }
+}
