@@ -18,8 +18,8 @@ import java.util.Set;
  * in its tail, so a write costs no more beside a draft than without one.
  *
  * <p>A trail catches up before any call that could tell: one that changes the collection in another
- * way, as a flush does, and one about a copy that follows. A draft that follows also catches up
- * once a tick.
+ * way, as a flush does, one about a copy that follows, and a read of any draft that does. A draft
+ * that follows also catches up once a tick.
  */
 public final class TrailFeed {
   private final PlannerState planner;
@@ -46,10 +46,13 @@ public final class TrailFeed {
     String name = Call.collectionOf(call);
     if (DraftName.isDraft(name)) {
       boolean ofJob = call instanceof Call.Submit submit && submit.job() != null;
-      runtimes
-          .find(name)
-          .filter(draft -> !ofJob && draftOf(draft).mirrors())
-          .ifPresent(this::catchUp);
+      CollectionRuntime draft = runtimes.find(name).orElse(null);
+      if (draft != null
+          && !ofJob
+          && (draftOf(draft).mirrors() || (onlyReads && draftOf(draft).follows()))) {
+        catchUp(draft);
+        trails.advance();
+      }
     } else if (!onlyReads && !leavesTailAlone(call)) {
       planner.catalog().draftsOf(name).forEach(draft -> catchUp(runtimes.get(draft)));
     }
