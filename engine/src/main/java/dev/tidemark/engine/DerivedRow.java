@@ -51,6 +51,19 @@ final class DerivedRow implements RowFields {
     return null;
   }
 
+  /** The row that it has the value at a place from, under that same place. It may be this one. */
+  RowFields ownerOf(int place) {
+    for (int at = 0; at < shape.length; at++) {
+      if (RowFields.placeOf(shape[at]) == place
+          && values[at] instanceof Unchanged(int from)
+          && from == place
+          && source != null) {
+        return source instanceof DerivedRow earlier ? earlier.ownerOf(place) : source;
+      }
+    }
+    return this;
+  }
+
   /** Whether the value at an index of the {@link #shape} is on the heap. */
   boolean holds(int index) {
     return !(values[index] instanceof Unchanged);

@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.RowFields;
 import java.util.AbstractList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,12 @@ public final class FieldValues extends AbstractList<@Nullable Object> {
   @Override
   public @Nullable Object get(int row) {
     return rows.get(row).value(place);
+  }
+
+  /** A row, or the stored one beneath it if its patches have left this field alone. */
+  public @Nullable RowFields ownerOf(int row) {
+    RowFields fields = rows.get(row).fields();
+    return fields instanceof DerivedRow derived ? derived.ownerOf(place) : fields;
   }
 
   @Override

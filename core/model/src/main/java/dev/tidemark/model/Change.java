@@ -99,9 +99,11 @@ public sealed interface Change {
    * Replaces a run of tail entries by segments with the same writes.
    *
    * @param cut the file name of the {@link TailCut} that has them, or null if the tail itself does
+   * @param inputs the segments that it has merged them with, and replaces too
    */
   @JsonTypeName("flush")
-  record Flush(long first, long last, @Nullable String cut, List<Content> outputs)
+  record Flush(
+      long first, long last, @Nullable String cut, List<Content> outputs, List<Input> inputs)
       implements Change {
     @Override
     public List<StoredObject> objects() {

@@ -1,11 +1,13 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.RowFields;
+import dev.tidemark.engine.FieldValues;
 import dev.tidemark.engine.PackedRows;
 import dev.tidemark.engine.SealedRow;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +31,26 @@ final class Origins {
   private @Nullable PackedRows[] packedIn = {};
 
   Origins(List<SealedRow> rows) {
+    this(rows, row -> rows.get(row).fields());
+  }
+
+  /** Where one field of each row is. */
+  Origins(FieldValues field) {
+    this(field.rows, field::ownerOf);
+  }
+
+  private Origins(List<SealedRow> rows, IntFunction<@Nullable RowFields> fields) {
     this.rows = rows;
     sourceOf = new int[rows.size()];
     rowOf = new int[rows.size()];
     var places = new IdentityHashMap<RowsObject, Integer>(2);
     for (int row = 0; row < sourceOf.length; row++) {
-      find(row, places);
+      find(row, fields.apply(row), places);
     }
   }
 
-  private void find(int row, IdentityHashMap<RowsObject, Integer> places) {
-    RowFields fields = rows.get(row).fields();
+  private void find(
+      int row, @Nullable RowFields fields, IdentityHashMap<RowsObject, Integer> places) {
     sourceOf[row] = NONE;
     if (fields instanceof PackedRows.Fields packed) {
       packedIn = packedIn.length > 0 ? packedIn : new PackedRows[sourceOf.length];

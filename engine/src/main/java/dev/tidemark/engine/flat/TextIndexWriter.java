@@ -86,7 +86,7 @@ final class TextIndexWriter {
    */
   int write(List<@Nullable Object> texts, Engine.EarlierIndexes earlier) {
     if (texts instanceof FieldValues field) {
-      addRows(new Origins(field.rows), field.place, earlier);
+      addRows(new Origins(field), field.place, earlier);
     } else {
       for (int row = 0; row < rowCount; row++) {
         RowTexts.append(texts.get(row), text);

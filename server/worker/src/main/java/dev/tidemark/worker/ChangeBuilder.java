@@ -23,6 +23,7 @@ import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.RecentObjects;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -181,11 +182,34 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Flush flush(Job.Flush job) throws IOException {
+    return job.merge() == null ? flushAlone(job) : merge(job, job.merge());
+  }
+
+  /** Its outputs share a file, since the next merge replaces them together. */
+  private Change.Flush merge(Job.Flush job, Job.Flush.Merge merge) throws IOException {
+    var built = new ArrayList<BuiltSegment>();
+    fetcher.with(
+        job.inputs().stream().map(piece -> piece.content().rows()).toList(),
+        source -> {
+          for (ShardSet part : merge.parts()) {
+            new SegmentBuilder(engine, job.rules())
+                .compact(job.mergedIn(part), List.of(), source, built::add);
+          }
+          return built;
+        });
+    if (built.stream().mapToLong(BuiltSegment::charge).sum() > merge.maxCharge()) {
+      return flushAlone(job.withoutMerge());
+    }
+    job.inputs().forEach(piece -> piece.content().objects().forEach(fetcher::forget));
+    return job.changeOf(uploader.uploadAsOne(refresh.apply(job.rules()), built));
+  }
+
+  private Change.Flush flushAlone(Job.Flush job) throws IOException {
     List<BuiltSegment> built = new SegmentBuilder(engine, job.rules()).flush(job.entries());
     Optional<Job.Flush> shorter =
         job.shortened(built.stream().mapToLong(BuiltSegment::charge).sum());
     if (shorter.isPresent()) {
-      return flush(shorter.get());
+      return flushAlone(shorter.get());
     }
     return job.changeOf(
         job.staysInLog(built.stream().mapToLong(BuiltSegment::length).sum())

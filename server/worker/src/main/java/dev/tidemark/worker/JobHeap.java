@@ -46,7 +46,11 @@ record JobHeap(long heapBytes, boolean onDisk) {
               it.rules(), it.inputs().stream().map(Piece::whole).mapToLong(JobHeap::bytesOf).sum());
       case Job.Convert it ->
           ofParsed(it.rules(), it.inputs().stream().mapToLong(JobHeap::bytesOf).sum());
-      case Job.Flush it -> ofParsed(it.rules(), TailEntries.of(it.entries()).heapBytes());
+      case Job.Flush it ->
+          ofParsed(
+              it.rules(),
+              TailEntries.of(it.entries()).heapBytes()
+                  + it.inputs().stream().mapToLong(JobHeap::bytesOf).sum());
       default -> 0;
     };
   }

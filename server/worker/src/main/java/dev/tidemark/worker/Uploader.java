@@ -65,6 +65,11 @@ final class Uploader {
     return upload(rules, segments, SHARED_OUTPUT_BYTES, (_, _) -> {});
   }
 
+  /** Uploads small segments as one file, or nothing if there are none. */
+  List<Content> uploadAsOne(BuildRules rules, List<BuiltSegment> segments) throws IOException {
+    return segments.isEmpty() ? List.of() : uploadTogether(rules, segments, (_, _) -> {});
+  }
+
   /** Neighbours of up to {@code sharedBytes} share files. */
   private List<Content> upload(
       BuildRules rules,

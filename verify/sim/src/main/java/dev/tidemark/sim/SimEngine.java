@@ -111,7 +111,17 @@ final class SimEngine {
   }
 
   Change.Flush flush(BuildRules rules, Job.Flush job) {
-    return job.changeOf(new Upload(rules).batch(SimLines.kept(job.entries())));
+    Job.Flush.Merge merge = job.merge();
+    if (merge != null) {
+      List<Piece> all = job.mergedIn(rules.spec().allShards());
+      List<Content> outputs =
+          compact(rules, new Job.Compact(rules, all, List.of(), merge.parts(), false, true))
+              .outputs();
+      if (outputs.stream().mapToLong(Content::charge).sum() <= merge.maxCharge()) {
+        return job.changeOf(outputs);
+      }
+    }
+    return job.withoutMerge().changeOf(new Upload(rules).batch(SimLines.kept(job.entries())));
   }
 
   /** What a node builds from its tail. */

@@ -134,7 +134,12 @@ final class SimWorker extends Peer {
               rules -> engine.rebuild(rules, job.segment(), job.field()));
       case Job.Summarize job ->
           build(work, job.rules(), job.segments(), rules -> engine.summarize(rules, job));
-      case Job.Flush job -> build(work, job.rules(), List.of(), rules -> engine.flush(rules, job));
+      case Job.Flush job ->
+          build(
+              work,
+              job.rules(),
+              job.inputs().stream().map(Piece::content).toList(),
+              rules -> engine.flush(rules, job));
       case Job.Spill job -> {
         String file = engine.spill(job);
         sim.store.restoreFile(file);

@@ -316,9 +316,14 @@ public final class ChangeRules {
     if (compact.inputs().isEmpty()) {
       throw bad("a compaction needs at least one input");
     }
-    requireUnaltered(state, compact.inputs().stream().map(Change.Input::segment));
+    checkInputs(state, compact.inputs());
+    checkOutputs(state, compact);
+  }
+
+  private static void checkInputs(CollectionState state, List<Change.Input> inputs) {
+    requireUnaltered(state, inputs.stream().map(Change.Input::segment));
     Map<Long, ShardSet> taken = taken(state);
-    for (Change.Input input : compact.inputs()) {
+    for (Change.Input input : inputs) {
       ShardSet free =
           state
               .current()
@@ -337,7 +342,6 @@ public final class ChangeRules {
       }
       taken.merge(input.segment(), input.shards(), ShardSet::union);
     }
-    checkOutputs(state, compact);
   }
 
   private static void checkOutputs(CollectionState state, Change.Compact compact) {
@@ -381,7 +385,8 @@ public final class ChangeRules {
     if (!FlushRules.applies(state, flush)) {
       throw conflict("these writes have been flushed or served since the job began");
     }
-    if (flush.outputs().isEmpty()) {
+    checkInputs(state, flush.inputs());
+    if (flush.outputs().isEmpty() && flush.inputs().isEmpty()) {
       throw bad("a flush keeps its deletes, so it has at least one output");
     }
     CollectionSpec spec = state.newestSpec();

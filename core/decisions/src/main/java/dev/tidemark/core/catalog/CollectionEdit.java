@@ -181,13 +181,10 @@ final class CollectionEdit {
     if (flush.cut() != null) {
       replaceCut(flush);
     } else if (flush.last() <= tail.length()) {
+      var origin = flush.inputs().isEmpty() ? Segment.Origin.GATHER : Segment.Origin.COMPACT;
       waiting.add(
           new Waiting.Compaction(
-              lastChange,
-              List.of(),
-              admit(flush.outputs(), Segment.Origin.GATHER),
-              null,
-              flush.last()));
+              lastChange, flush.inputs(), admit(flush.outputs(), origin), null, flush.last()));
     } else {
       tail = tail.without(flush.first(), flush.last());
       waiting.add(new Waiting.Seal(flush.last(), admit(flush.outputs(), Segment.Origin.FOLD)));

@@ -11,7 +11,8 @@ import java.util.List;
  * one of:
  *
  * <ul>
- *   <li>the start of the tail, all in service. The flush is then a compaction;
+ *   <li>the start of the tail, all in service. The flush is then a compaction, and only then may it
+ *       replace segments too;
  *   <li>a run in one stretch, none in service. It is then a seal;
  *   <li>a {@link TailCut} in a checkpoint, or in the rows that a draft starts from.
  * </ul>
@@ -32,7 +33,9 @@ public final class FlushRules {
     List<TailEntry> run = tail.all().between(flush.first() - 1, flush.last());
     return flush.last() <= tail.length()
         ? flush.first() == tail.entries().getFirst().change() && !isUnderWay(state)
-        : flush.first() > tail.length() && run.getFirst().stretch() == run.getLast().stretch();
+        : flush.inputs().isEmpty()
+            && flush.first() > tail.length()
+            && run.getFirst().stretch() == run.getLast().stretch();
   }
 
   static boolean replaces(Change.Flush flush, Piece piece) {

@@ -40,13 +40,13 @@ public record Step(Version version, List<Long> changes) {
             changed = changed.union(each.shards());
           }
         }
-        case Waiting.Compaction flush when flush.flushesTail() -> {
-          flushed = flush.flushes();
-          through = Math.max(through, flushed);
-          // Versions that share a view must read the same entries on top of it.
-          changed = ShardSet.all(views.size());
-        }
         case Waiting.Compaction compaction -> {
+          if (compaction.flushesTail()) {
+            flushed = compaction.flushes();
+            through = Math.max(through, flushed);
+            // Versions that share a view must read the same entries on top of it.
+            changed = ShardSet.all(views.size());
+          }
           for (Change.Input input : compaction.inputs()) {
             pieces =
                 edit(

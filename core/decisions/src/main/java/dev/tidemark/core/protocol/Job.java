@@ -12,6 +12,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +77,43 @@ public sealed interface Job {
    * Builds the segments of some tail entries, and submits a {@link Change.Flush}.
    *
    * @param cut the file name of the {@link TailCut} that has them, or null if the tail itself does
+   * @param merge null if they are to get segments of their own
    */
-  record Flush(BuildRules rules, List<TailEntry> entries, @Nullable String cut) implements Job {
+  record Flush(
+      BuildRules rules, List<TailEntry> entries, @Nullable String cut, @Nullable Merge merge)
+      implements Job {
+    public Flush(BuildRules rules, List<TailEntry> entries, @Nullable String cut) {
+      this(rules, entries, cut, null);
+    }
+
+    /**
+     * Has the entries rewritten together with the collection's segments, so that nothing hidden
+     * stays.
+     *
+     * @param inputs all of current's segments of rows
+     * @param parts as for {@link Compact}
+     * @param maxCharge if the outputs come to more, the job is done without the merge
+     */
+    public record Merge(List<Piece> inputs, List<ShardSet> parts, long maxCharge) {}
+
+    public Flush withoutMerge() {
+      return new Flush(rules, entries, cut);
+    }
+
+    /** All that a merge reads for one of its parts. */
+    public List<Piece> mergedIn(ShardSet part) {
+      List<Piece> inputs = Objects.requireNonNull(merge).inputs();
+      List<TailEntry> its = TailEntry.cutTo(part, entries);
+      long unusedId = 1 + inputs.stream().mapToLong(Piece::id).max().orElse(0);
+      Stream<Piece> lines =
+          its.isEmpty() ? Stream.empty() : Stream.of(TailCut.of(rules.spec().id(), unusedId, its));
+      return Stream.concat(Piece.cutTo(part, inputs).stream(), lines).toList();
+    }
+
+    /** The segments that it replaces. */
+    public List<Piece> inputs() {
+      return merge == null ? List.of() : merge.inputs();
+    }
 
     @Override
     public boolean quick() {
@@ -104,7 +140,11 @@ public sealed interface Job {
 
     public Change.Flush changeOf(List<Content> outputs) {
       return new Change.Flush(
-          entries.getFirst().change(), entries.getLast().change(), cut, outputs);
+          entries.getFirst().change(),
+          entries.getLast().change(),
+          cut,
+          outputs,
+          inputs().stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList());
     }
   }
 

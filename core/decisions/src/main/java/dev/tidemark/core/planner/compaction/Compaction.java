@@ -284,6 +284,21 @@ public final class Compaction {
         : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or);
   }
 
+  /** How a flush of the tail through {@code last} is to take in the segments, if that pays. */
+  public Optional<Job.Flush.Merge> mergeFor(
+      BuildRules rules, long last, long charge, List<Job> running) {
+    CollectionState state = collection.state();
+    if (!isCompactedHere() || !losses.lost().isEmpty() || !taken(state, running).isEmpty()) {
+      return Optional.empty();
+    }
+    Pressure price =
+        keptLedgers().anyMatch(Ledger::hasCrampedTails) || pressure().isTight()
+            ? Pressure.TIGHT
+            : Pressure.NONE;
+    long room = keptLedgers().mapToLong(Ledger::roomForFlush).min().orElse(Long.MAX_VALUE);
+    return TailMerge.of(state, rules, price, last, charge, room);
+  }
+
   /** Whether its quota or one of its nodes refuses writes, so that any waste is wanted. */
   public boolean lacksRoom() {
     return pressure().isDemand();
@@ -372,6 +387,8 @@ public final class Compaction {
     for (Job job : running) {
       if (job instanceof Job.Compact compact) {
         compact.inputs().forEach(input -> taken.add(input.id()));
+      } else if (job instanceof Job.Flush flush) {
+        flush.inputs().forEach(input -> taken.add(input.id()));
       }
     }
     return taken;

@@ -55,8 +55,7 @@ record CompactionPolicy(List<Run> runs, int debt) {
       runs.addAll(Scraps.runs(segments, idle));
     }
     runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::gain).reversed());
-    List<Run> chosen = WholeRewrite.of(segments, runs).map(List::of).orElse(runs);
-    return new CompactionPolicy(chosen, buckets.stream().mapToInt(Bucket::debt).sum());
+    return new CompactionPolicy(runs, buckets.stream().mapToInt(Bucket::debt).sum());
   }
 
   /** Parts segments by the index settings that their rewrites are to have. */

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the tail entries that a worker is to build into segments. Each flush costs an upload and
@@ -124,7 +125,7 @@ public final class Flushes {
   }
 
   /** Those that could start now. */
-  List<Job> jobs(List<Job> running) {
+  List<Job> jobs(List<Job> running, boolean mayMerge) {
     CollectionState state = collection.state();
     if (flushed != state.current().tail().flushed()) {
       flushed = state.current().tail().flushed();
@@ -145,12 +146,28 @@ public final class Flushes {
       if (!due.isEmpty()) {
         BuildRules rules = compaction.rules();
         long bytes = Math.min(fittingBytes, maxBytes(rules.maxSegmentBytes()));
-        jobs.add(new Job.Flush(rules, TailEntry.firstOf(due, bytes), null));
+        List<TailEntry> entries = TailEntry.firstOf(due, bytes);
+        jobs.add(
+            new Job.Flush(
+                rules, entries, null, mayMerge ? mergeFor(rules, entries, running) : null));
       } else if (matters() && newestAt - oldestAt < LONGEST_PAUSE_MS) {
         collection.wakeAtNextTick(); // A longer pause is found by the planner's round.
       }
     }
     return jobs;
+  }
+
+  /** Only a tail that is flushed for its size has more writes behind it to make room for. */
+  private Job.Flush.@Nullable Merge mergeFor(
+      BuildRules rules, List<TailEntry> entries, List<Job> running) {
+    Tail tail = collection.state().tail();
+    long last = entries.getLast().change();
+    if (last > tail.length() || !isLarge()) {
+      return null;
+    }
+    long charge =
+        footprint.tail().of(collection.allShards()) * entries.size() / tail.entries().size();
+    return compaction.mergeFor(rules, last, charge, running).orElse(null);
   }
 
   /** A worker builds all that it is offered before it takes fewer, so the rest is wasted work. */

@@ -277,6 +277,14 @@ public final class Ledger {
     return Math.min(spare(), free()) - step();
   }
 
+  /**
+   * What a flush's output can take beside all that stays, and the part of the tail that is built
+   * again.
+   */
+  public long roomForFlush() {
+    return capacity() - Math.max(staying(), total.kept()) - step() / 2;
+  }
+
   /** A tail is to be flushed only because there is no more {@link #roomForTails}. */
   public void tailOutgrewShare() {
     tailsCrampedUntil = planner.now() + DEMAND_MS;
