@@ -193,7 +193,8 @@ final class ChangeBuilder implements AutoCloseable {
         source -> {
           for (ShardSet part : merge.parts()) {
             new SegmentBuilder(engine, job.rules())
-                .compact(job.mergedIn(part), List.of(), source, built::add);
+                .compact(
+                    job.mergedIn(part), Piece.cutTo(part, merge.context()), source, built::add);
           }
           return built;
         });

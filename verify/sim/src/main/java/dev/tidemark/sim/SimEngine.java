@@ -115,7 +115,7 @@ final class SimEngine {
     if (merge != null) {
       List<Piece> all = job.mergedIn(rules.spec().allShards());
       List<Content> outputs =
-          compact(rules, new Job.Compact(rules, all, List.of(), merge.parts(), false, true))
+          compact(rules, new Job.Compact(rules, all, merge.context(), merge.parts(), false, true))
               .outputs();
       if (outputs.stream().mapToLong(Content::charge).sum() <= merge.maxCharge()) {
         return job.changeOf(outputs);

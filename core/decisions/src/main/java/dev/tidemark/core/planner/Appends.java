@@ -51,9 +51,11 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
     HeldWrites.requireNoStalledSwitch(runtime);
     boolean onlyDeletes = true;
     boolean patches = false;
+    long bytes = 0;
     for (ShardLines lines : call.lines()) {
       onlyDeletes &= lines.deletes() == lines.rows();
       patches |= lines.patches() > 0;
+      bytes += lines.bytes().length;
     }
     PushBack.beforeAppending(runtime, onlyDeletes)
         .ifPresent(why -> Submissions.refuse(runtime, why));
@@ -64,7 +66,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
     } else {
       saveInTail(runtime, call, entry, onlyDeletes);
     }
-    runtime.compaction().sealed(0);
+    runtime.compaction().appended(bytes);
     runtime.dropGuard().written();
     return new Call.Saved(runtime.state().counters().change(), false);
   }
@@ -72,6 +74,14 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
   private void saveInTail(
       CollectionRuntime runtime, Call.Append call, TailEntry entry, boolean onlyDeletes) {
     requireRoomInLog(runtime, entry.heapBytes(), onlyDeletes);
+    if (!onlyDeletes && runtime.gate().awaitsFlushes(entry)) {
+      runtime.jobs().flushes().wakeIfLarge();
+      Submissions.refuse(
+          runtime,
+          "small writes reach the nodes of "
+              + runtime.name()
+              + " faster than they can be stored; send fewer, or add workers or memory");
+    }
     if (!runtime.gate().admit(call.write().key(), entry, onlyDeletes)) {
       throw sealInstead();
     }

@@ -90,21 +90,27 @@ public sealed interface Job {
      * Has the entries rewritten together with the collection's segments, so that nothing hidden
      * stays.
      *
-     * @param inputs all of current's segments of rows
+     * @param context current's other segments of rows, which are being rewritten already
      * @param parts as for {@link Compact}
      * @param maxCharge if the outputs come to more, the job is done without the merge
      */
-    public record Merge(List<Piece> inputs, List<ShardSet> parts, long maxCharge) {}
+    public record Merge(
+        List<Piece> inputs, List<Piece> context, List<ShardSet> parts, long maxCharge) {}
 
     public Flush withoutMerge() {
       return new Flush(rules, entries, cut);
     }
 
-    /** All that a merge reads for one of its parts. */
+    /** All that a merge rewrites for one of its parts. */
     public List<Piece> mergedIn(ShardSet part) {
       List<Piece> inputs = Objects.requireNonNull(merge).inputs();
       List<TailEntry> its = TailEntry.cutTo(part, entries);
-      long unusedId = 1 + inputs.stream().mapToLong(Piece::id).max().orElse(0);
+      long unusedId =
+          1
+              + Stream.concat(inputs.stream(), merge.context().stream())
+                  .mapToLong(Piece::id)
+                  .max()
+                  .orElse(0);
       Stream<Piece> lines =
           its.isEmpty() ? Stream.empty() : Stream.of(TailCut.of(rules.spec().id(), unusedId, its));
       return Stream.concat(Piece.cutTo(part, inputs).stream(), lines).toList();

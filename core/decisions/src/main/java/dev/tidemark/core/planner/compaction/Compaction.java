@@ -83,6 +83,10 @@ public final class Compaction {
   private final BulkLoad bulkLoad = new BulkLoad();
   private long minorAt = LONG_AGO;
   private long summaryAt = LONG_AGO;
+
+  /** Of an earlier leader's time it is not known, and is taken to be many. */
+  private long bytesSinceSummary = Long.MAX_VALUE / 2;
+
   private long overQuotaUntil = LONG_AGO;
 
   /**
@@ -135,6 +139,13 @@ public final class Compaction {
 
   public void sealed(long bytes) {
     bulkLoad.sealed(bytes, collection.now());
+    bytesSinceSummary += bytes;
+  }
+
+  /** A small write has been saved, with so many bytes of lines. */
+  public void appended(long bytes) {
+    sealed(0);
+    bytesSinceSummary += bytes;
   }
 
   /** A writer was pushed back, so the pause in its writes is not their end. */
@@ -217,7 +228,8 @@ public final class Compaction {
             now - minorAt < MINOR_PAUSE_MS,
             bulkLoad.isOn(now),
             bulkLoad.quietMs(now),
-            now - summaryAt);
+            now - summaryAt,
+            bytesSinceSummary);
     waste.clear();
     unfit.clear();
     hasNews = false;
@@ -288,15 +300,15 @@ public final class Compaction {
   public Optional<Job.Flush.Merge> mergeFor(
       BuildRules rules, long last, long charge, List<Job> running) {
     CollectionState state = collection.state();
-    if (!isCompactedHere() || !losses.lost().isEmpty() || !taken(state, running).isEmpty()) {
+    if (!isCompactedHere() || !losses.lost().isEmpty()) {
       return Optional.empty();
     }
     Pressure price =
         keptLedgers().anyMatch(Ledger::hasCrampedTails) || pressure().isTight()
-            ? Pressure.TIGHT
+            ? Pressure.DEMAND
             : Pressure.NONE;
     long room = keptLedgers().mapToLong(Ledger::roomForFlush).min().orElse(Long.MAX_VALUE);
-    return TailMerge.of(state, rules, price, last, charge, room);
+    return TailMerge.of(state, taken(state, running), rules, price, last, charge, room);
   }
 
   /** Whether its quota or one of its nodes refuses writes, so that any waste is wanted. */
@@ -338,6 +350,7 @@ public final class Compaction {
     }
     if (job instanceof Job.Summarize) {
       summaryAt = collection.now();
+      bytesSinceSummary = 0;
     } else if (job instanceof Job.Compact compact && compact.gather()) {
       minorAt = collection.now();
     }

@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
  * @param bulkLoad whether the others that only tidy up must
  * @param quietMs the time since the last seal
  * @param summaryAgeMs the time since the last summary was begun
+ * @param bytesSinceSummary how much has been written since then
  */
 record Situation(
     CollectionState state,
@@ -40,7 +41,8 @@ record Situation(
     boolean minorsPaused,
     boolean bulkLoad,
     long quietMs,
-    long summaryAgeMs) {
+    long summaryAgeMs,
+    long bytesSinceSummary) {
 
   /**
    * What calls for another survey when it changes, although the collection has not.

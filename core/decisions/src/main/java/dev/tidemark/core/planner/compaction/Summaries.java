@@ -68,7 +68,10 @@ final class Summaries {
           : Need.SOON;
     }
     boolean rewritten =
-        !quiet && now.summaryAgeMs() >= SELDOM_MS && 2 * rowsBefore(state, last) < wanted.rows();
+        !quiet
+            && now.summaryAgeMs() >= SELDOM_MS
+            && 2 * rowsBefore(state, last) < wanted.rows()
+            && 2 * now.bytesSinceSummary() >= rowBytes(state);
     return rewritten ? Need.NOW : Need.NONE;
   }
 
@@ -116,6 +119,13 @@ final class Summaries {
     }
     long settings = rolling ? 0 : spec.definition().indexesDigest();
     return new Content.Basis(rows, state.current().through(), settings);
+  }
+
+  /** A compaction makes new segments of old rows, so the segments' age alone says too little. */
+  private static long rowBytes(CollectionState state) {
+    return state.current().rowPieces().stream()
+        .mapToLong(piece -> piece.content().rows().length())
+        .sum();
   }
 
   private static long rowsBefore(CollectionState state, Piece summary) {

@@ -4,9 +4,9 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides whether a flush rewrites all of a small collection. Flushed alone, a short tail becomes
@@ -22,14 +22,21 @@ final class TailMerge {
    * @param room the most that its outputs may take on their way into service
    */
   static Optional<Job.Flush.Merge> of(
-      CollectionState state, BuildRules rules, Pressure price, long last, long charge, long room) {
-    List<Piece> pieces = state.current().rowPieces();
+      CollectionState state,
+      Set<Long> taken,
+      BuildRules rules,
+      Pressure price,
+      long last,
+      long charge,
+      long room) {
+    List<Piece> all = state.current().rowPieces();
+    List<Piece> pieces = all.stream().filter(piece -> !taken.contains(piece.id())).toList();
     long stored = pieces.stream().mapToLong(piece -> piece.content().charge()).sum();
     long most = Math.min(rules.maxSegmentBytes(), room);
     // A seal's edits can be settled only together with every entry that came before it.
     boolean hasAllWrites = last >= state.current().tail().through();
     boolean small =
-        stored < most && pieces.size() <= Bucket.MAX_INPUTS && Compaction.isQuick(pieces.stream());
+        stored < most && pieces.size() <= Bucket.MAX_INPUTS && Compaction.isQuick(all.stream());
     // Under other index settings a rewrite may grow, which is for a rebuild to find room for.
     boolean rebuilt =
         pieces.stream()
@@ -38,11 +45,11 @@ final class TailMerge {
     if (pieces.isEmpty() || !hasAllWrites || !small || !rebuilt || !price.isWorth(charge, stored)) {
       return Optional.empty();
     }
-    List<ShardSet> byNodes = Groups.byNodes(state);
     return Optional.of(
         new Job.Flush.Merge(
             pieces,
-            Groups.bySize(byNodes, pieces, rules.maxSpanningBytes()),
+            all.stream().filter(piece -> taken.contains(piece.id())).toList(),
+            Groups.bySize(Groups.byNodes(state), all, rules.maxSpanningBytes()),
             Math.min(most, stored + charge)));
   }
 }

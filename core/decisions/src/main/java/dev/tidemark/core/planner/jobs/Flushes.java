@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.catalog.Tail;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Footprint;
+import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -130,6 +131,7 @@ public final class Flushes {
     if (flushed != state.current().tail().flushed()) {
       flushed = state.current().tail().flushed();
       flowingUntil = collection.now() + Timing.STALL_MS;
+      collection.replicas().forEach(replica -> ledgers.of(replica.node()).tailFlushed());
       learnWhatFits();
     }
     if (state.tail().entries().isEmpty()
@@ -257,19 +259,30 @@ public final class Flushes {
       return true;
     }
     for (ReplicaState replica : collection.replicas()) {
-      double shares = ledgers.of(replica.node()).isInDemand() ? 1 : sharesByAge();
-      // A tail grows from nothing to this, so together they keep about as much as they leave.
-      long most =
-          2
-              * ledgers.of(replica.node()).roomForTails()
-              / Math.min(tails, replica.node().replicas().size());
-      if (footprint.tail().of(replica.activeShards())
-          > Math.max(LEAST_SHARE_BYTES, most) * shares) {
-        ledgers.of(replica.node()).tailOutgrewShare();
+      Ledger ledger = ledgers.of(replica.node());
+      if (footprint.tail().of(replica.activeShards()) > mostOn(ledger, tails)) {
+        ledger.tailOutgrewShare();
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * The size at which it is flushed for the sake of a node. A tail grows from nothing to that, so
+   * together they keep about two thirds of their room. With none of it left, only the larger ones
+   * are due: flushing the others would take as many jobs, and free little.
+   */
+  private double mostOn(Ledger ledger, int tails) {
+    double free = ledger.isInDemand() ? 0 : Math.max(0, ledger.roomForTails());
+    double all = ledger.total().tail() / 2.0 + 3 * free * sharesByAge();
+    return Math.max(LEAST_SHARE_BYTES, all / Math.min(tails, ledger.node().replicas().size()));
+  }
+
+  public void wakeIfLarge() {
+    if (isLarge()) {
+      collection.wakeAtNextTick();
+    }
   }
 
   /**

@@ -81,7 +81,8 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
               saved + growth,
               patchRoom,
               kept.isEmpty() ? 0 : owed(replica, kept, ahead),
-              Math.max(0, footprint.expected(kept) - saved)));
+              Math.max(0, footprint.expected(kept) - saved),
+              footprint.tail().of(active)));
     }
   }
 

@@ -87,6 +87,7 @@ public final class Ledger {
   private long refusedBytes;
   private long deletesRefusedUntil;
   private long tailsCrampedUntil;
+  private long tailsFlowUntil;
 
   private long unstuckAt;
 
@@ -288,6 +289,16 @@ public final class Ledger {
   /** A tail is to be flushed only because there is no more {@link #roomForTails}. */
   public void tailOutgrewShare() {
     tailsCrampedUntil = planner.now() + DEMAND_MS;
+  }
+
+  /** A flush of one of its tails has come into service. */
+  public void tailFlushed() {
+    tailsFlowUntil = planner.now() + DEMAND_MS;
+  }
+
+  /** Whether its tails take more than the headroom, and flushes are getting through. */
+  boolean isFreeingTails() {
+    return total.tail() > step() && planner.now() < tailsFlowUntil;
   }
 
   public boolean hasCrampedTails() {

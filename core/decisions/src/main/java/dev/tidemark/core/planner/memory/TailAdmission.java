@@ -44,6 +44,27 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
     return Optional.of(new Content(shards, entry.rows(), 0, object, List.of()));
   }
 
+  /**
+   * Whether an entry lacks ample room only because of tails, which flushes are freeing. Its writer
+   * should then wait. In the headroom it would set off moves, and rewrites that free next to
+   * nothing.
+   */
+  public boolean awaitsFlushes(TailEntry entry) {
+    for (ReplicaState replica : collection.replicas()) {
+      Ledger ledger = ledgers.of(replica.node());
+      if (ledger.isFreeingTails()
+          && WriteAdmission.counts(replica.node())
+          && replica.share().optional() == 0) {
+        long charge = footprint.tail().added(entry, replica.placedShards());
+        if (charge > Math.max(0, ledger.room(Ledger.Line.CAN_WAIT, 0))
+            && SLIGHT_PER_STEP * charge <= ledger.step()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Charges an entry if its nodes have ample room, and says whether they had. */
   public boolean tryAdmit(TailEntry entry) {
     ShardSet covered = ShardSet.EMPTY;
@@ -66,7 +87,7 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
       long kept = optional ? 0 : footprint.tail().added(entry, replica.placedShards());
       ledgers
           .of(replica.node())
-          .add(replica, new Share(loaded, 0, loaded, optional ? loaded : 0, kept, 0, 0, 0));
+          .add(replica, new Share(loaded, 0, loaded, optional ? loaded : 0, kept, 0, 0, 0, loaded));
     }
     return true;
   }

@@ -109,6 +109,11 @@ public final class WriteGate {
     return true;
   }
 
+  /** See {@link TailAdmission#awaitsFlushes}. */
+  public boolean awaitsFlushes(TailEntry entry) {
+    return tail.awaitsFlushes(entry);
+  }
+
   /** Refuses a write before it is built, if it was refused before and would be again. */
   public void admitAgain(String key) {
     if (last != null && last.keys().contains(key)) {

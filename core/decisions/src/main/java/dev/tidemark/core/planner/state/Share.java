@@ -11,6 +11,7 @@ package dev.tidemark.core.planner.state;
  * @param patchRoom how much of {@code kept} is set aside for rows that patches are yet to give
  * @param owed how much of {@code kept} cannot load until somebody makes room
  * @param expected what their creators expect them to grow by, which keeps no room from anything
+ * @param tail how much of {@code steady} is for tail entries
  */
 public record Share(
     long held,
@@ -20,8 +21,22 @@ public record Share(
     long kept,
     long patchRoom,
     long owed,
-    long expected) {
+    long expected,
+    long tail) {
   public static final Share NONE = new Share(0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** One without a tail. */
+  public Share(
+      long held,
+      long staged,
+      long steady,
+      long optional,
+      long kept,
+      long patchRoom,
+      long owed,
+      long expected) {
+    this(held, staged, steady, optional, kept, patchRoom, owed, expected, 0);
+  }
 
   public static Share ofSaved(long bytes, long patchRoom) {
     return new Share(0, 0, 0, 0, bytes + patchRoom, patchRoom, 0, 0);
@@ -36,7 +51,8 @@ public record Share(
         kept + sign * other.kept,
         patchRoom + sign * other.patchRoom,
         owed + sign * other.owed,
-        expected + sign * other.expected);
+        expected + sign * other.expected,
+        tail + sign * other.tail);
   }
 
   /** What is kept for rows that exist. */
