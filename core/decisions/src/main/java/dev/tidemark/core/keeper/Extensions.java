@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * longest stays, and another until searches have moved on.
  *
  * <p>A length is built when a search asks for it, when the node has {@link TailWork time to spare},
- * or when more is unbuilt than a search should pay for. In the first two cases it is
- * <em>readable</em> beforehand.
+ * or when more is unbuilt than a search should pay for or the node has room for. In the first two
+ * cases it is <em>readable</em> beforehand.
  */
 final class Extensions<S> implements SliceOwner<S> {
   /** So much is built in about a millisecond. It is a sum of {@link TailEntry#charge}s. */
@@ -97,7 +97,7 @@ final class Extensions<S> implements SliceOwner<S> {
         unbuilt > 0 && held >= before ? unbuilt + charge(before, held) : unbuilt(longest(), held);
     boolean follows = base.purpose != Purpose.SUPERSEDED && held >= tail.served();
     boolean mayWait =
-        unbuilt <= MAX_UNBUILT
+        unbuilt <= Math.min(MAX_UNBUILT, tail.mostUnbuilt())
             && !tail.isCounted()
             && tail.hasAmpleRoom()
             && retryAtMs == Long.MIN_VALUE;

@@ -2,9 +2,11 @@ package dev.tidemark.core.keeper;
 
 import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.TailProgress;
+import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +31,7 @@ final class LocalTail<S> {
   private final LocalCollection<S> collection;
   private final Snapshots<S> snapshots;
   private final TailWork work;
+  private final ViewKeeper<S> keeper;
 
   private long feed = NO_FEED;
   private ShardSet shards = ShardSet.EMPTY;
@@ -60,6 +63,7 @@ final class LocalTail<S> {
     io = keeper.io;
     parking = keeper.parking;
     work = keeper.tailWork;
+    this.keeper = keeper;
     entries = new HeldEntries(ledger);
     account =
         new Account(
@@ -229,6 +233,18 @@ final class LocalTail<S> {
    */
   boolean hasAmpleRoom() {
     return ledger.hasAmpleRoom();
+  }
+
+  /**
+   * The planner keeps room for the most that unbuilt entries could take. Each tail may have its
+   * share of what is free in that doubt, so on average they take a quarter of it.
+   */
+  long mostUnbuilt() {
+    return ledger.room()
+        / 2
+        / keeper.collections()
+        * TailEntry.CHARGE_PER_BYTE
+        / TailSizes.MOST_PER_BYTE;
   }
 
   boolean takeSpareTime() {

@@ -99,10 +99,6 @@ final class ResidentLedger {
     total.countLines(-bytes);
   }
 
-  double freeShare() {
-    return (double) room() / budgetBytes;
-  }
-
   /** Whether more is free than the planner ever leaves a full node. */
   boolean hasAmpleRoom() {
     return room() > budgetBytes / AMPLE_SHARE;

@@ -15,14 +15,8 @@ import org.jspecify.annotations.Nullable;
  * take turns, and one build covers many writes. See journal/tail-on-a-copy.md.
  */
 final class TailWork {
-  /** At about 200 microseconds each, this is a twenty-fifth of a core. */
-  private static final long LEAST_MS_PER_BUILD = 5;
-
-  /**
-   * On an empty node. Under load a spare build does little but replace a high estimate of its
-   * entries' size, which matters as room runs out.
-   */
-  private static final long MOST_MS_PER_BUILD = 40;
+  /** At about 200 microseconds each, this is a two-hundredth of a core. */
+  private static final long MS_PER_BUILD = 40;
 
   private static final long MOST_SAVED_BUILDS = 40;
 
@@ -52,8 +46,8 @@ final class TailWork {
   /** Says whether a tail may build now. If not, it is woken in its turn. */
   boolean takeSpareTime(LocalTail<?> tail) {
     if (hasSpareTime() && (unbuilt.isEmpty() || tail == inTurn)) {
-      long ms = Math.max(LEAST_MS_PER_BUILD, (long) (MOST_MS_PER_BUILD * tail.ledger.freeShare()));
-      spentUntilMs = Math.max(spentUntilMs, nowMs - MOST_SAVED_BUILDS * ms) + ms;
+      spentUntilMs =
+          Math.max(spentUntilMs, nowMs - MOST_SAVED_BUILDS * MS_PER_BUILD) + MS_PER_BUILD;
       return true;
     }
     unbuilt.add(tail);

@@ -579,4 +579,8 @@ public final class ViewKeeper<S> {
   public FromPeer.Phase phase() {
     return phase;
   }
+
+  int collections() {
+    return Math.max(1, collections.size());
+  }
 }
