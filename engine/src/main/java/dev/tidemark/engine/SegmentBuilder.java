@@ -313,9 +313,16 @@ public final class SegmentBuilder {
     };
   }
 
-  /** Only the rows object of a segment, for a node's own use. It says nothing of their sizes. */
-  BuiltSegment withoutIndexes(List<SealedRow> rows) {
+  /**
+   * A segment for a node's own use. It says nothing of its rows' sizes, and has no indexes if it
+   * has nothing but steps and deletes, which no search reads.
+   */
+  BuiltSegment forOwnUse(List<SealedRow> rows) {
     RowCounts counts = RowCounts.of(rows);
+    var indexes = new ArrayList<BuiltIndex>();
+    List<IndexLabel> labels =
+        rows.stream().allMatch(SealedRow::isDelete) ? List.of() : labelsFor(rows, counts);
+    ByteBuffer object = writeObjects(rows, labels, true, null, indexes);
     return new BuiltSegment(
         counts.shards(),
         rows.size(),
@@ -325,8 +332,8 @@ public final class SegmentBuilder {
         List.of(),
         0,
         null,
-        engine.writeRows(spec, rows, scratch),
-        List.of());
+        object,
+        indexes);
   }
 
   /** One segment of rows that are in order. */
@@ -337,25 +344,9 @@ public final class SegmentBuilder {
   /** {@code merge} is where the rows come from, if they are stored ones. */
   private BuiltSegment build(List<SealedRow> rows, boolean urgent, @Nullable RowMerge merge) {
     RowCounts counts = RowCounts.of(rows);
-    boolean spans = counts.shards().size() > 1;
-    var labels = new ArrayList<IndexLabel>();
-    for (Field field : spec.fields()) {
-      IndexSettings settings = spec.indexes().get(field.name());
-      if (settings != null) {
-        labels.add(new IndexLabel(field, settings, 0, 0, rows.size(), spans));
-      }
-    }
-    var begun = new ArrayList<Function<IndexLabel, ByteBuffer>>();
-    ByteBuffer object = writeRowsBeside(rows, labels, urgent, merge, begun);
-    int crc32c = StoredObject.checksum(object);
+    List<IndexLabel> labels = labelsFor(rows, counts);
     var indexes = new ArrayList<BuiltIndex>();
-    for (Function<IndexLabel, ByteBuffer> index : begun) {
-      IndexLabel early = labels.get(indexes.size());
-      var label =
-          new IndexLabel(
-              early.field(), early.settings(), object.remaining(), crc32c, rows.size(), spans);
-      indexes.add(new BuiltIndex(label.field().name(), label.settings(), index.apply(label)));
-    }
+    ByteBuffer object = writeObjects(rows, labels, urgent, merge, indexes);
     long length =
         object.remaining() + indexes.stream().mapToLong(it -> it.bytes().remaining()).sum();
     var indexed = new long[rows.size()];
@@ -373,6 +364,43 @@ public final class SegmentBuilder {
         PatchSegments.describe(rows, spec),
         object,
         List.copyOf(indexes));
+  }
+
+  /** They do not name the rows object yet. */
+  private List<IndexLabel> labelsFor(List<SealedRow> rows, RowCounts counts) {
+    var labels = new ArrayList<IndexLabel>();
+    for (Field field : spec.fields()) {
+      IndexSettings settings = spec.indexes().get(field.name());
+      if (settings != null) {
+        labels.add(new IndexLabel(field, settings, 0, 0, rows.size(), counts.shards().size() > 1));
+      }
+    }
+    return labels;
+  }
+
+  /** Returns the rows object, and adds each index to {@code indexes}. */
+  private ByteBuffer writeObjects(
+      List<SealedRow> rows,
+      List<IndexLabel> labels,
+      boolean urgent,
+      @Nullable RowMerge merge,
+      List<BuiltIndex> indexes) {
+    var begun = new ArrayList<Function<IndexLabel, ByteBuffer>>();
+    ByteBuffer object = writeRowsBeside(rows, labels, urgent, merge, begun);
+    int crc32c = StoredObject.checksum(object);
+    for (Function<IndexLabel, ByteBuffer> index : begun) {
+      IndexLabel early = labels.get(indexes.size());
+      var label =
+          new IndexLabel(
+              early.field(),
+              early.settings(),
+              object.remaining(),
+              crc32c,
+              rows.size(),
+              early.spansShards());
+      indexes.add(new BuiltIndex(label.field().name(), label.settings(), index.apply(label)));
+    }
+    return object;
   }
 
   /** Returns the rows object, and adds each index to {@code begun}. */

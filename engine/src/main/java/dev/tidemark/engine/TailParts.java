@@ -189,13 +189,9 @@ public final class TailParts {
     return new TailParts(built);
   }
 
-  /** No search reads a part of nothing but steps and deletes, so it needs no indexes. */
   private static BuiltSegment build(Engine engine, CollectionSpec spec, List<SealedRow> rows) {
-    var builder =
-        new SegmentBuilder(engine, new BuildRules(spec, 0, Long.MAX_VALUE, Long.MAX_VALUE));
-    return rows.stream().allMatch(SealedRow::isDelete)
-        ? builder.withoutIndexes(rows)
-        : builder.build(rows, true);
+    return new SegmentBuilder(engine, new BuildRules(spec, 0, Long.MAX_VALUE, Long.MAX_VALUE))
+        .forOwnUse(rows);
   }
 
   /** Of parts that have been built. */

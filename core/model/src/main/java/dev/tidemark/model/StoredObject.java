@@ -41,6 +41,12 @@ public record StoredObject(
   private static final long HEAP_PER_BYTE = 5;
 
   private static final long LEAST_HEAP_BYTES = 768;
+
+  /** Beyond this, an object's heap grows only by the readers of columns that it keeps. */
+  private static final long FIXED_HEAP_BYTES = 3 << 10;
+
+  private static final long BYTES_PER_KEPT_BYTE = 4;
+
   private static final long PAGE_BYTES = 4 << 10;
 
   /** An object in the store. */
@@ -95,8 +101,9 @@ public record StoredObject(
 
   /** The part of its charge that is for the heap beside its bytes. */
   public long heapCharge() {
-    return Math.clamp(HEAP_PER_BYTE * length, LEAST_HEAP_BYTES, HEAP_BYTES)
-        + length / BYTES_PER_MARK;
+    long readers =
+        Math.min(HEAP_PER_BYTE * length, FIXED_HEAP_BYTES + length / BYTES_PER_KEPT_BYTE);
+    return Math.clamp(readers, LEAST_HEAP_BYTES, HEAP_BYTES) + length / BYTES_PER_MARK;
   }
 
   @JsonIgnore
