@@ -47,10 +47,9 @@ record JobHeap(long heapBytes, boolean onDisk) {
       case Job.Convert it ->
           ofParsed(it.rules(), it.inputs().stream().mapToLong(JobHeap::bytesOf).sum());
       case Job.Flush it ->
-          ofParsed(
-              it.rules(),
-              TailEntries.of(it.entries()).heapBytes()
-                  + it.inputs().stream().mapToLong(JobHeap::bytesOf).sum());
+          ofParsed(it.rules(), TailEntries.of(it.entries()).heapBytes())
+              + (onDisk ? MOST_PER_BYTE : BuildMemory.HEAP_PER_BYTE)
+                  * it.inputs().stream().mapToLong(JobHeap::bytesOf).sum();
       default -> 0;
     };
   }

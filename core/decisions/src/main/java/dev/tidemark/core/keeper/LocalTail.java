@@ -180,26 +180,37 @@ final class LocalTail<S> {
     if (feed == NO_FEED) {
       return null;
     }
-    long readable = Long.MAX_VALUE;
     var built = new ArrayList<TailProgress.Built>(0);
-    for (PinnedSnapshot<S> base : snapshots.ready()) {
-      base.extensions().reportTo(built);
-      if (base.purpose == Purpose.CURRENT && !lagging.contains(base)) {
-        readable = Math.min(readable, base.extensions().readable());
-      }
-    }
-    TailProgress now =
-        entries.progress(
-            collection.name, feed, shards, readable == Long.MAX_VALUE ? 0 : readable, built);
-    // Only a copy that is catching up is waited for until it holds entries.
-    if (told != null
-        && built.isEmpty()
-        && now.readable() == told.readable()
-        && (now.held() == told.held() || now.held() > served)) {
+    snapshots.ready().forEach(base -> base.extensions().reportTo(built));
+    TailProgress now = progressWith(built);
+    if (built.isEmpty() && !isNews(now)) {
       return null;
     }
     told = now;
     return now;
+  }
+
+  /** Whether the planner waits for its {@link #progress}. */
+  boolean isAwaited() {
+    return feed != NO_FEED && (counted || isNews(progressWith(List.of())));
+  }
+
+  /** Only a copy that is catching up is waited for until it holds entries. */
+  private boolean isNews(TailProgress now) {
+    return told == null
+        || now.readable() != told.readable()
+        || (now.held() != told.held() && now.held() <= served);
+  }
+
+  private TailProgress progressWith(List<TailProgress.Built> built) {
+    long readable = Long.MAX_VALUE;
+    for (PinnedSnapshot<S> base : snapshots.ready()) {
+      if (base.purpose == Purpose.CURRENT && !lagging.contains(base)) {
+        readable = Math.min(readable, base.extensions().readable());
+      }
+    }
+    return entries.progress(
+        collection.name, feed, shards, readable == Long.MAX_VALUE ? 0 : readable, built);
   }
 
   /**

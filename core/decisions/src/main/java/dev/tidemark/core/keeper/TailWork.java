@@ -35,6 +35,12 @@ final class TailWork {
   private long tickedAtMs;
   private long nowMs;
 
+  /**
+   * Whether the planner waits for some of what is to be reported. Sizes alone go with that, or at a
+   * tick.
+   */
+  private boolean mustReport;
+
   void wake(LocalTail<?> tail) {
     due.add(tail);
   }
@@ -62,6 +68,7 @@ final class TailWork {
     nowMs = time;
     if (nowMs - tickedAtMs >= Timing.TICK_MS) {
       tickedAtMs = nowMs;
+      mustReport = true;
       toTick.stream().filter(tail -> tail.tick(nowMs)).forEach(due::add);
       toTick.clear();
     }
@@ -78,13 +85,15 @@ final class TailWork {
   private void look(LocalTail<?> tail) {
     tail.advance(nowMs);
     toReport.add(tail);
+    mustReport = mustReport || tail.isAwaited();
   }
 
   /** What the planner has yet to hear. It counts as told. */
   List<TailProgress> takeProgress() {
-    if (toReport.isEmpty()) {
+    if (!mustReport || toReport.isEmpty()) {
       return List.of();
     }
+    mustReport = false;
     var all = new ArrayList<TailProgress>();
     for (LocalTail<?> tail : toReport) {
       TailProgress progress = tail.progress();

@@ -129,7 +129,7 @@ public final class CollectionJobs {
   /** {@code told} is null if the job was lost. */
   @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
   void ended(Job job, String worker, FromPeer.@Nullable JobEnded told) {
-    FromPeer.JobEnded news = told == null || wasOvertaken(told) ? null : told;
+    FromPeer.JobEnded news = told == null || wasOvertaken(told) || wasRedefined(job) ? null : told;
     String why = told == null ? "the worker stopped, or never got it" : reportOf(told);
     if (why == null) {
       workers.finished(worker, job, setbacks.succeeded(job));
@@ -164,6 +164,15 @@ public final class CollectionJobs {
   private boolean wasOvertaken(FromPeer.JobEnded news) {
     StoredObject lost = news.lost();
     return lost != null && !lost.inLog() && !FileUse.needed(collection.state()).contains(lost);
+  }
+
+  /**
+   * A flush that began before new settings is refused. Its tail grows on, so the next cannot wait.
+   */
+  private boolean wasRedefined(Job job) {
+    return job instanceof Job.Flush flush
+        && flush.cut() == null
+        && !flush.rules().spec().hasLayoutOf(collection.state().newestSpec());
   }
 
   /** Whether a job runs, or is known to be needed. */
