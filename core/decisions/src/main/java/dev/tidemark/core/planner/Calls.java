@@ -305,9 +305,7 @@ final class Calls {
       outcome.done().accept(requireWhole(version(runtime.state(), call.version())));
       return;
     }
-    reads.whenFlushed(
-        runtime,
-        saved ? runtime.state().counters().change() : runtime.state().tail().length(),
+    long last = saved ? runtime.state().counters().change() : runtime.state().tail().length(); reads.whenFlushed(runtime, last,
         () -> {
           try {
             CollectionState state = runtime.state();
@@ -316,7 +314,7 @@ final class Calls {
                 .accept(
                     requireWhole(
                         saved
-                            ? SavedRows.asVersion(state)
+                            ? SavedRows.asVersion(state, last)
                             : version(state, state.current().number())));
           } catch (TidemarkException refusal) {
             outcome.refused().accept(refusal);

@@ -40,17 +40,18 @@ class TailRoomTest {
   }
 
   @Test
-  void aSmallCollectionIsRewrittenWholeOnceRoomIsShort() {
-    seal(50, MB / 10);
-    seal(50, MB / 10);
-    assertThat(worker.compactions(3_000)).isEmpty();
+  void aTailThatOutgrowsItsShareIsMergedWithASmallCollection() {
+  fillTo(95);
+  serveInTail(new ShardLines(0, new byte[10_000], 10, 0, 0, 0));
+  assertThat(worker.work(3_000, Job.Flush.class)).singleElement().extracting(Job.Flush::inputs).isEqualTo(rig.state("shop").current().rowPieces());
+}
 
-    fillTo(95);
-    seal(1, 1_000);
-    assertThat(worker.compactions(1_000))
-        .singleElement()
-        .matches(job -> job.inputs().size() == 4 && job.context() != null);
-  }
+@Test void aCollectionThatIsTooLargeForOneQuickJobKeepsItsSegments() {
+  seal(20_000, 5 * MB);
+  fillTo(95);
+  serveInTail(new ShardLines(0, new byte[10_000], 10, 0, 0, 0));
+  assertThat(worker.work(3_000, Job.Flush.class)).singleElement().extracting(Job.Flush::merge).isNull();
+}
 
   /** Fake nodes hold no tails, so the entry is put in service in the log, for the next planner. */
   private void serveInTail(ShardLines lines) {
