@@ -77,7 +77,8 @@ class SegmentBuilderTest extends ShelfTest {
         .singleElement()
         .returns(ShardSet.all(4), BuiltSegment::shards);
 
-    shelf.rules = new BuildRules(shelf.spec(), 0, 120_000, 100_000); List<BuiltSegment> split = shelf.builder().seal(samples(4_000));
+    shelf.rules = new BuildRules(shelf.spec(), 0, 120_000, 100_000);
+    List<BuiltSegment> split = shelf.builder().seal(samples(4_000));
     assertThat(split)
         .hasSizeBetween(8, 20)
         .allMatch(s -> s.shards().size() == 1 && s.charge() <= 120_000);

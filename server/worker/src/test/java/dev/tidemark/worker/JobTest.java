@@ -130,31 +130,51 @@ class JobTest extends WorkerFixture {
         .isEqualTo(50 * flush.last());
   }
 
-  @Test void aMergeLeavesOnlyTheLiveRowsOfSegmentsAndTail() throws Exception {
-  seal(rows(0, 100));
-  var merged = (Change.Flush) run(mergeOf(1 << 20));
-  assertThat(merged.inputs()).hasSize(1);
-  assertThat(merged.outputs()).singleElement().returns(109, Content::rowCount).returns(0, Content::deleteCount);
-}
-
-@Test void aMergeThatComesOutTooLargeIsAPlainFlush() throws Exception {
-  seal(rows(0, 100));
-  var plain = (Change.Flush) run(mergeOf(1_000));
-  assertThat(plain.inputs()).isEmpty();
-  assertThat(plain.outputs()).singleElement().returns(21, Content::rowCount).returns(1, Content::deleteCount);
-}
-
-/** Its tail replaces ten rows, adds ten and deletes one. */
-private Job.Flush mergeOf(long maxCharge) {
-  BuildRules rules = coordinator.rules;
-  var entries = new ArrayList<TailEntry>();
-  for (byte[] lines : List.of(rows(90, 110), "{\"id\": \"r0\", \"_delete\": true}".getBytes(UTF_8))) {
-    entries.add(new TailEntry(10L + entries.size(), 0, 0, 0, TailRows.check(Engine.configured(), rules.spec(), lines)));
+  @Test
+  void aMergeLeavesOnlyTheLiveRowsOfSegmentsAndTail() throws Exception {
+    seal(rows(0, 100));
+    var merged = (Change.Flush) run(mergeOf(1 << 20));
+    assertThat(merged.inputs()).hasSize(1);
+    assertThat(merged.outputs())
+        .singleElement()
+        .returns(109, Content::rowCount)
+        .returns(0, Content::deleteCount);
   }
-  return new Job.Flush(rules, entries, null, new Job.Flush.Merge(coordinator.pieces(), List.of(), List.of(rules.spec().allShards()), maxCharge));
-}
 
-@Test
+  @Test
+  void aMergeThatComesOutTooLargeIsAPlainFlush() throws Exception {
+    seal(rows(0, 100));
+    var plain = (Change.Flush) run(mergeOf(1_000));
+    assertThat(plain.inputs()).isEmpty();
+    assertThat(plain.outputs())
+        .singleElement()
+        .returns(21, Content::rowCount)
+        .returns(1, Content::deleteCount);
+  }
+
+  /** Its tail replaces ten rows, adds ten and deletes one. */
+  private Job.Flush mergeOf(long maxCharge) {
+    BuildRules rules = coordinator.rules;
+    var entries = new ArrayList<TailEntry>();
+    for (byte[] lines :
+        List.of(rows(90, 110), "{\"id\": \"r0\", \"_delete\": true}".getBytes(UTF_8))) {
+      entries.add(
+          new TailEntry(
+              10L + entries.size(),
+              0,
+              0,
+              0,
+              TailRows.check(Engine.configured(), rules.spec(), lines)));
+    }
+    return new Job.Flush(
+        rules,
+        entries,
+        null,
+        new Job.Flush.Merge(
+            coordinator.pieces(), List.of(), List.of(rules.spec().allShards()), maxCharge));
+  }
+
+  @Test
   void aFoldKeepsDeletes() throws Exception {
     seal(rows(0, 10));
     seal("{\"id\": \"r0\", \"_delete\": true}".getBytes(UTF_8));

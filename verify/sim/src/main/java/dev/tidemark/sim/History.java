@@ -284,7 +284,10 @@ final class History {
       case Change.Compact _ -> sim.tally.compactions++;
       case Change.Swap _ -> sim.tally.swaps++;
       case Change.Fold _ -> sim.tally.folds++;
-      case Change.Flush _ -> sim.tally.flushes++;
+      case Change.Flush flush -> {
+        sim.tally.flushes++;
+        sim.tally.mergedFlushes += flush.inputs().isEmpty() ? 0 : 1;
+      }
       case Change.Withdraw _ -> throw new AssertionError("no simulated pipeline withdraws a seal");
     }
   }

@@ -13,6 +13,7 @@ final class Tally {
   long folds;
   long lengths;
   long flushes;
+  long mergedFlushes;
   long publishes;
   long reshards;
   long rollbacks;
@@ -59,6 +60,7 @@ final class Tally {
             answers,
             refusals)
         + (patches == 0 ? "" : ", " + patches + " patches")
+        + (mergedFlushes == 0 ? "" : ", " + mergedFlushes + " merged flushes")
         + (publishes + rollbacks == 0
             ? ""
             : ", %d publishes (%d to other shards), %d rollbacks"

@@ -70,10 +70,15 @@ public record SavedRows(
   }
 
   /** Those of a collection or any draft, as a version of number 0, up to what needs converting. */
-  public static Version asVersion(CollectionState state) { return asVersion(state, Long.MAX_VALUE); }
+  public static Version asVersion(CollectionState state) {
+    return asVersion(state, Long.MAX_VALUE);
+  }
 
-/** The same without the waiting changes after {@code last}. */
-public static Version asVersion(CollectionState state, long last) { List<Waiting> loadable = unserved(state).stream().filter(it -> it.number() <= last)
+  /** The same without the waiting changes after {@code last}. */
+  public static Version asVersion(CollectionState state, long last) {
+    List<Waiting> loadable =
+        unserved(state).stream()
+            .filter(it -> it.number() <= last)
             .takeWhile(
                 it ->
                     !(it instanceof Waiting.Seal seal && (seal.needsConverting() || seal.hasCut())))

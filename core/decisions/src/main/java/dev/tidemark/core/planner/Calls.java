@@ -305,7 +305,10 @@ final class Calls {
       outcome.done().accept(requireWhole(version(runtime.state(), call.version())));
       return;
     }
-    long last = saved ? runtime.state().counters().change() : runtime.state().tail().length(); reads.whenFlushed(runtime, last,
+    long last = saved ? runtime.state().counters().change() : runtime.state().tail().length();
+    reads.whenFlushed(
+        runtime,
+        last,
         () -> {
           try {
             CollectionState state = runtime.state();

@@ -35,7 +35,8 @@ class StoredPatchesTest {
   @Test
   void tinyOnesAreJoinedSoonerInASmallCollection() {
     start(10_000 * MB, 0);
-    submit(new Change.Seal(List.of(rig.content("shop", ONE, 500, MB / 4)))); patch(3, 4 << 10);
+    submit(new Change.Seal(List.of(rig.content("shop", ONE, 500, MB / 4))));
+    patch(3, 4 << 10);
     assertThat(worker.compactions(3_000))
         .singleElement()
         .matches(job -> job.inputs().size() == 3 && job.context() == null);

@@ -41,17 +41,24 @@ class TailRoomTest {
 
   @Test
   void aTailThatOutgrowsItsShareIsMergedWithASmallCollection() {
-  fillTo(95);
-  serveInTail(new ShardLines(0, new byte[10_000], 10, 0, 0, 0));
-  assertThat(worker.work(3_000, Job.Flush.class)).singleElement().extracting(Job.Flush::inputs).isEqualTo(rig.state("shop").current().rowPieces());
-}
+    fillTo(95);
+    serveInTail(new ShardLines(0, new byte[10_000], 10, 0, 0, 0));
+    assertThat(worker.work(3_000, Job.Flush.class))
+        .singleElement()
+        .extracting(Job.Flush::inputs)
+        .isEqualTo(rig.state("shop").current().rowPieces());
+  }
 
-@Test void aCollectionThatIsTooLargeForOneQuickJobKeepsItsSegments() {
-  seal(20_000, 5 * MB);
-  fillTo(95);
-  serveInTail(new ShardLines(0, new byte[10_000], 10, 0, 0, 0));
-  assertThat(worker.work(3_000, Job.Flush.class)).singleElement().extracting(Job.Flush::merge).isNull();
-}
+  @Test
+  void aCollectionThatIsTooLargeForOneQuickJobKeepsItsSegments() {
+    seal(20_000, 5 * MB);
+    fillTo(95);
+    serveInTail(new ShardLines(0, new byte[10_000], 10, 0, 0, 0));
+    assertThat(worker.work(3_000, Job.Flush.class))
+        .singleElement()
+        .extracting(Job.Flush::merge)
+        .isNull();
+  }
 
   /** Fake nodes hold no tails, so the entry is put in service in the log, for the next planner. */
   private void serveInTail(ShardLines lines) {

@@ -72,7 +72,8 @@ public final class CollectionJobs {
     }
     var jobs = new ArrayList<>(forWaitingSeals());
     jobs.addAll(readBacks.jobs(running));
-    jobs.addAll(flushes.jobs(running));
+    // A flush that reads no segment gets through whatever is wrong with those.
+    jobs.addAll(flushes.jobs(running, failure == null));
     jobs.addAll(compaction.proposed());
     spills.job(compaction::rules, running).ifPresent(jobs::add);
     return jobs;

@@ -111,8 +111,8 @@ public final class Setbacks {
       case Job.Convert convert -> convert.inputs().stream().map(Piece::segment);
       case Job.Fold fold -> fold.inputs().stream();
       case Job.Rebuild rebuild -> Stream.of(rebuild.segment());
-      case Job.Flush _, Job.Summarize _, Job.Spill _, Job.Verify _, Job.Delete _, Job.Sweep _ ->
-          Stream.empty();
+      case Job.Flush flush -> flush.inputs().stream().map(Piece::segment);
+      case Job.Summarize _, Job.Spill _, Job.Verify _, Job.Delete _, Job.Sweep _ -> Stream.empty();
     };
   }
 }
