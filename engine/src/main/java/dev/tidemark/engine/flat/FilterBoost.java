@@ -34,11 +34,10 @@ final class FilterBoost implements Booster.Factor {
 
   @Override
   public float of(int row) {
-    boolean passes =
-        mask == null && condition != null && testsLeft-- > 0
-            ? condition.passesRow(row)
-            : mask().get(row);
-    return passes ? factor : 1;
+    if (mask == null && condition != null && testsLeft-- > 0) {
+      return condition.passesRow(row) ? factor : 1;
+    }
+    return mask().get(row) ? factor : 1;
   }
 
   @Override
