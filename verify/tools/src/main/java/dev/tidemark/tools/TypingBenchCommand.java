@@ -1,5 +1,6 @@
 package dev.tidemark.tools;
 
+import dev.tidemark.bench.typing.LuceneTyping;
 import dev.tidemark.bench.typing.SearchKind;
 import dev.tidemark.bench.typing.Typing;
 import dev.tidemark.cli.Output;
@@ -77,6 +78,12 @@ final class TypingBenchCommand implements Callable<Integer> {
   @Option(names = "--quantize", description = "Keep the vectors in 8 bits.")
   boolean quantize;
 
+  @Option(names = "--titles", paramLabel = "FILE", description = "Real titles, one on each line.")
+  @Nullable Path titles;
+
+  @Option(names = "--lucene", description = "Time Lucene instead, in this process.")
+  boolean lucene;
+
   @Mixin Output output;
 
   @Override
@@ -86,10 +93,37 @@ final class TypingBenchCommand implements Callable<Integer> {
           "it needs at least " + LEAST_ROWS + " rows and one search");
     }
     output.note("seed " + seed);
-    if (url != null) {
-      return run(url, pids);
-    }
+    List<String> real = titles == null ? List.of() : Files.readAllLines(titles);
+    var settings =
+        new Typing.Settings(
+            seed,
+            rows,
+            kinds,
+            searches,
+            Duration.ofSeconds(warmup),
+            writes,
+            loaded,
+            quantize,
+            real);
+    Typing.Result result = url != null && !lucene ? run(settings, url, pids) : runHere(settings);
+    output.result(result, () -> table(result));
+    return result.faults().isEmpty() ? 0 : 1;
+  }
+
+  private Typing.Result runHere(Typing.Settings settings) throws IOException {
     Path home = dir != null ? dir : Files.createTempDirectory("tidemark-typing");
+    try {
+      return lucene
+          ? LuceneTyping.run(settings, home.resolve("lucene"))
+          : runCluster(settings, home);
+    } finally {
+      if (dir == null) {
+        Trees.delete(home);
+      }
+    }
+  }
+
+  private Typing.Result runCluster(Typing.Settings settings, Path home) {
     try (LocalCluster cluster =
         LocalCluster.in(home)
             .nodes(1)
@@ -98,22 +132,13 @@ final class TypingBenchCommand implements Callable<Integer> {
             .faultHooks(false)
             .eventLogs(false)
             .start()) {
-      return run(cluster.url().toString(), List.of(cluster.nodes().getFirst().pid()));
-    } finally {
-      if (dir == null) {
-        Trees.delete(home);
-      }
+      return run(settings, cluster.url().toString(), List.of(cluster.nodes().getFirst().pid()));
     }
   }
 
-  private int run(String node, List<Long> processes) {
-    var settings =
-        new Typing.Settings(
-            seed, rows, kinds, searches, Duration.ofSeconds(warmup), writes, loaded, quantize);
+  private Typing.Result run(Typing.Settings settings, String node, List<Long> processes) {
     try (var typing = new Typing(settings, node, processes, output::note)) {
-      Typing.Result result = typing.run();
-      output.result(result, () -> table(result));
-      return result.faults().isEmpty() ? 0 : 1;
+      return typing.run();
     }
   }
 

@@ -4,6 +4,8 @@ import dev.tidemark.bench.typing.Shop.Item;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** What is timed, in this order. Each search is made from a random row, which it should find. */
@@ -21,7 +23,12 @@ public enum SearchKind {
   TEXT,
   WORD_BOOSTED,
   WORD_FACETS,
+  WORD_SCOPED,
+  WORD_WITHOUT,
+  WORD_STOCK_FIRST,
+  PHRASE,
   BOOST_ALONE,
+  TWO_BOOSTS,
   ANY_SORTED,
   CATEGORY_SORTED,
   STOCK_SORTED,
@@ -45,12 +52,17 @@ public enum SearchKind {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** A seed gives the same timed searches, whichever kinds are run and however fast. */
+  RandomGenerator dice(long seed) {
+    return new SplittableRandom(seed ^ name().hashCode());
+  }
+
   /** One shopper's searches. */
   List<Ask> asks(Shop shop, int row) {
     Item item = shop.item(row);
     List<String> title = IntStream.of(item.title()).mapToObj(shop.words::get).toList();
     if (this != KEYSTROKE && this != GROWING) {
-      return List.of(ask(row, item, title));
+      return List.of(ask(shop, row, item, title));
     }
     String whole = title.get(0) + " " + title.get(3);
     return IntStream.rangeClosed(1, whole.length())
@@ -60,7 +72,7 @@ public enum SearchKind {
         .toList();
   }
 
-  private Ask ask(int row, Item item, List<String> title) {
+  private Ask ask(Shop shop, int row, Item item, List<String> title) {
     String topic = title.get(0);
     String word = title.get(3);
     return switch (this) {
@@ -76,6 +88,12 @@ public enum SearchKind {
       case TEXT -> new Ask().by(Words.text(word));
       case WORD_BOOSTED -> query(word).boosted();
       case WORD_FACETS -> query(word).withFacets();
+      case WORD_SCOPED -> query(word).withinCategory(item.category());
+      case WORD_WITHOUT -> query(word).without(shop, item.body()[0]);
+      case WORD_STOCK_FIRST -> query(word).inStockFirst();
+      case PHRASE ->
+          query(title.get(2) + " " + word).withPhrase(shop, item.title()[2], item.title()[3]);
+      case TWO_BOOSTS -> new Ask().favouring(item.brand());
       case BOOST_ALONE -> new Ask().boosted();
       case ANY_SORTED -> sorted(ofBrandOrFamily(item.brand(), row / Shop.FAMILY_ROWS), row);
       case CATEGORY_SORTED -> sorted(new Ask().inCategory(item.category()).inStock(), row);

@@ -63,16 +63,7 @@ final class SearchTimer {
   }
 
   Typing.Figures figures(SearchKind kind, @Nullable Double recall) {
-    double[] sorted = millis.stream().mapToDouble(each -> each).sorted().toArray();
-    return new Typing.Figures(
-        kind.toString(),
-        sorted.length,
-        millis.stream().mapToDouble(each -> each).average().orElseThrow(),
-        sorted[sorted.length / 2],
-        sorted[sorted.length * 95 / 100],
-        sorted[sorted.length - 1],
-        cpuNanos / 1e6 / sorted.length,
-        recall);
+    return Typing.Figures.of(kind, millis, cpuNanos, recall);
   }
 
   /** A process's own total comes in ticks of 10 ms, and has its compilers, which are left out. */

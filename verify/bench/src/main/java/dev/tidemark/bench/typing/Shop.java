@@ -2,14 +2,21 @@ package dev.tidemark.bench.typing;
 
 import dev.tidemark.bench.workload.Zipf;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A made-up catalogue. Each row is a function of the seed and a number, so none need be kept. */
+/**
+ * A made-up catalogue, which may have real titles. Each row is a function of the seed and a number,
+ * so none need be kept.
+ */
 public final class Shop {
   public static final String FIELDS =
       """
@@ -22,6 +29,8 @@ public final class Shop {
   static final int BRANDS = 20_000;
   static final int FAMILY_ROWS = 4;
 
+  private static final int LEAST_TITLE_WORDS = 4;
+  private static final Pattern REAL_WORD = Pattern.compile("[a-z]{3,}");
   private static final int WORDS = 150_000;
   private static final int CATEGORIES = 400;
   private static final int TOPIC_WORDS = 200;
@@ -62,7 +71,7 @@ public final class Shop {
     }
   }
 
-  /** The most common first. */
+  /** The most common first, and last those that only real titles have. */
   public final List<String> words;
 
   private final long salt;
@@ -76,7 +85,16 @@ public final class Shop {
   /** The words with which each category's titles begin. */
   private final int[] topics;
 
+  private final List<int[]> realTitles = new ArrayList<>();
+
   public Shop(long seed) {
+    this(seed, List.of());
+  }
+
+  /**
+   * Each row takes one of any {@code titles}, of which it keeps the words of the letters a to z.
+   */
+  Shop(long seed, List<String> titles) {
     var dice = new SplittableRandom(seed);
     salt = dice.nextLong();
     topics = dice.ints(CATEGORIES * TOPIC_WORDS, 50, 30_000).toArray();
@@ -95,19 +113,36 @@ public final class Shop {
         made.add(word.toString());
       }
     }
-    words = List.copyOf(made);
+    var numbers = new LinkedHashMap<String, Integer>();
+    made.forEach(word -> numbers.put(word, numbers.size()));
+    for (String title : titles) {
+      List<String> kept =
+          REAL_WORD
+              .matcher(title.toLowerCase(Locale.ROOT))
+              .results()
+              .map(MatchResult::group)
+              .toList();
+      if (kept.size() >= LEAST_TITLE_WORDS) {
+        kept.forEach(word -> numbers.putIfAbsent(word, numbers.size()));
+        realTitles.add(kept.stream().mapToInt(word -> numbers.getOrDefault(word, 0)).toArray());
+      }
+    }
+    if (realTitles.isEmpty() && !titles.isEmpty()) {
+      throw new IllegalArgumentException("no title has four words of three letters or more");
+    }
+    words = List.copyOf(numbers.keySet());
   }
 
   public Item item(long number) {
     var dice = new SplittableRandom(new SplittableRandom(salt + number).nextLong());
     int aisle = category.draw(dice);
-    int[] title = draw(anyWord, dice, dice.nextInt(4, 9));
+    int[] title = draw(anyWord, dice, dice.nextInt(LEAST_TITLE_WORDS, 9));
     for (int at = 0; at < 3; at++) {
       title[at] = topics[aisle * TOPIC_WORDS + topicWord.draw(dice)];
     }
     int[] tags = IntStream.of(draw(tag, dice, dice.nextInt(1, 5))).distinct().toArray();
     return new Item(
-        title,
+        realTitles.isEmpty() ? title : realTitles.get(dice.nextInt(realTitles.size())),
         draw(anyWord, dice, dice.nextInt(8, 21)),
         new int[][] {{brand.draw(dice)}, {aisle}, {colour.draw(dice)}, tags},
         price(dice),

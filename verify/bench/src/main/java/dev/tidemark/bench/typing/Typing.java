@@ -6,6 +6,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.status.CollectionStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Typing implements AutoCloseable {
    * @param warmup of each kind
    * @param loaded whether the cluster still has the rows of an earlier run with this seed
    * @param quantize whether vectors are kept in 8 bits. Recall is still judged by their floats.
+   * @param titles real ones for the rows, or none
    */
   public record Settings(
       long seed,
@@ -43,7 +45,8 @@ public final class Typing implements AutoCloseable {
       Duration warmup,
       int writesPerSecond,
       boolean loaded,
-      boolean quantize) {}
+      boolean quantize,
+      List<String> titles) {}
 
   /** What one kind of search took. {@code cpuMs} is the nodes', with that of the writes. */
   public record Figures(
@@ -54,7 +57,21 @@ public final class Typing implements AutoCloseable {
       double p95Ms,
       double maxMs,
       double cpuMs,
-      @Nullable Double recall) {}
+      @Nullable Double recall) {
+    static Figures of(
+        SearchKind kind, List<Double> millis, long cpuNanos, @Nullable Double recall) {
+      double[] sorted = millis.stream().mapToDouble(each -> each).sorted().toArray();
+      return new Figures(
+          kind.toString(),
+          sorted.length,
+          Arrays.stream(sorted).average().orElseThrow(),
+          sorted[sorted.length / 2],
+          sorted[sorted.length * 95 / 100],
+          sorted[sorted.length - 1],
+          cpuNanos / 1e6 / sorted.length,
+          recall);
+    }
+  }
 
   /** A run counts only if it has no {@code faults}. */
   public record Result(
@@ -95,7 +112,7 @@ public final class Typing implements AutoCloseable {
   }
 
   private void searchTheShop(List<SearchKind> kinds) {
-    var shop = new Shop(settings.seed());
+    var shop = new Shop(settings.seed(), settings.titles());
     var target = new Target(client, "bench-typing");
     var writer = new ShopWriter(shop, target, settings.rows());
     prepare(
@@ -132,7 +149,7 @@ public final class Typing implements AutoCloseable {
 
   /** Goes on until there have been enough searches, and {@code work} has ended. */
   private void time(SearchKind kind, Shop shop, Target target, CompletableFuture<?> work) {
-    RandomGenerator rows = diceFor(kind);
+    RandomGenerator rows = kind.dice(settings.seed());
     var timer = new SearchTimer(http, url, target, pids);
     var checks = new ArrayList<Supplier<ShopCheck>>();
     while (timer.count() < settings.searches() || !work.isDone()) {
@@ -165,7 +182,7 @@ public final class Typing implements AutoCloseable {
       warmUp(target, () -> List.of(nearest(space.vector(dice.nextLong()), buckets)));
       var timer = new SearchTimer(http, url, target, pids);
       var found = new ArrayList<Embeddings.Found>();
-      for (long number : diceFor(kind).longs(settings.searches()).toArray()) {
+      for (long number : kind.dice(settings.seed()).longs(settings.searches()).toArray()) {
         List<Integer> hits =
             timer.send(nearest(space.vector(number), buckets)).stream()
                 .flatMap(answer -> answer.path("hits").valueStream())
@@ -217,11 +234,6 @@ public final class Typing implements AutoCloseable {
         var _ = untimed.send(longer);
       }
     }
-  }
-
-  /** A seed gives the same timed searches, whichever kinds are run and however fast. */
-  private RandomGenerator diceFor(SearchKind kind) {
-    return new SplittableRandom(settings.seed() ^ kind.name().hashCode());
   }
 
   private void note(SearchTimer timer, Figures result) {
