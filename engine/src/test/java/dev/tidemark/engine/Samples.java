@@ -284,6 +284,10 @@ final class Samples {
 
   private Boost boost() {
     double weight = pick(List.of(1.0, 3.0, -1.0, -1000.0, 0.0));
+    if (random.nextInt(4) == 0) {
+      long from = random.nextLong(-500, 500);
+      return Boost.where(List.of(Filter.between("rev", from, from + 12)), weight);
+    }
     return random.nextBoolean()
         ? new Boost(pick(List.of("price", "rev")), weight)
         : Boost.where(some(2, () -> joined(1)), weight);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a search's boosts together multiply each row's relevance by. */
@@ -20,7 +21,12 @@ final class Booster {
 
     float of(int row);
 
-    /** No row of the present segment has a higher factor. */
+    /** The rows of the present segment that it lifts, if they are few. Nobody may change it. */
+    default @Nullable FixedBitSet fewLifted() {
+      return null;
+    }
+
+    /** No other row of that segment has a higher factor. */
     float most();
   }
 
@@ -61,7 +67,7 @@ final class Booster {
   }
 
   float factor(int row) {
-    if (isSingle()) {
+    if (factors.length == 1) {
       return factors[0].of(row);
     }
     double product = 1;
@@ -71,8 +77,16 @@ final class Booster {
     return bounded(product);
   }
 
-  boolean isSingle() {
-    return factors.length == 1;
+  /** The rows that {@link #ceilings} does not hold for, or null if there are none. */
+  @Nullable FixedBitSet fewLifted() {
+    FixedBitSet all = null;
+    for (Factor factor : factors) {
+      if (factor.fewLifted() instanceof FixedBitSet some) {
+        all = all == null ? new FixedBitSet(some.length()) : all;
+        all.or(some);
+      }
+    }
+    return all;
   }
 
   /** The boost whose column lists the rows in roughly the order of their factors, if any does. */
@@ -85,12 +99,11 @@ final class Booster {
    * It multiplies in the order that {@link #factor} does, so no rounding lifts a row above it.
    */
   IntToDoubleFunction ceilings() {
-    FieldBoost leading = Objects.requireNonNull(lead());
     double[] most = Arrays.stream(factors).mapToDouble(Factor::most).toArray();
     return ordinal -> {
       double product = 1;
       for (int at = 0; at < most.length; at++) {
-        product *= at == lead ? leading.factorOf(ordinal) : most[at];
+        product *= at == lead ? ((FieldBoost) factors[at]).factorOf(ordinal) : most[at];
       }
       return bounded(product);
     };

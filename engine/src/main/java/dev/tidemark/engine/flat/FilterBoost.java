@@ -9,6 +9,9 @@ final class FilterBoost implements Booster.Factor {
   /** To test one row takes as long as to mask this many. */
   private static final int ROWS_PER_TEST = 32;
 
+  /** Up to one row in this many is few. */
+  private static final int FEW = 64;
+
   private final RowFilter filter;
   private final float factor;
   private @Nullable OpenSegment segment;
@@ -41,9 +44,13 @@ final class FilterBoost implements Booster.Factor {
   }
 
   @Override
+  public @Nullable FixedBitSet fewLifted() {
+    return factor > 1 && mask().cardinality() <= mask().length() / FEW ? mask() : null;
+  }
+
+  @Override
   public float most() {
-    int passing = mask().cardinality();
-    return passing == 0 ? 1 : passing == mask().length() ? factor : Math.max(1, factor);
+    return fewLifted() != null ? 1 : Math.max(1, factor);
   }
 
   private FixedBitSet mask() {

@@ -2,6 +2,8 @@ package dev.tidemark.engine.flat;
 
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
   void offerBest(Block block) {
     SortKey key = top.firstKey();
     if (booster != null && key.isScore()) {
-      byBoost(booster, block);
+      byBoost(booster);
       return;
     }
     ValueOrder stored = key.orderOf(key.column().stored);
@@ -55,59 +57,87 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
       if (!top.wantsOrdinal(part.offset() + ordinal, rank)) {
         return;
       }
-      offerRowsOf(
-          part,
-          ordinal,
-          key.isDescending(),
-          top.hasOneKey(),
-          row -> top.offer(row, rank, scoreOf(row)));
+      offerRowsOf(part, ordinal, key.isDescending(), row -> top.offer(row, rank, scoreOf(row)));
     }
   }
 
-  /** A factor rises or falls with its value. A missing value counts as 0, wherever that lies. */
-  private void byBoost(Booster boosts, Block block) {
-    FieldBoost lead = boosts.lead();
-    if (lead == null) {
-      offerAll(block);
-      return;
+  /**
+   * Offers the few rows that a filter lifts, and then the others for as long as their factors could
+   * be high enough. Those rise or fall with one field, whose missing value counts as 0.
+   */
+  private void byBoost(Booster boosts) {
+    FixedBitSet lifted = boosts.fewLifted();
+    if (lifted != null) {
+      offerEach(new BitSetIterator(lifted, 0));
     }
     IntToDoubleFunction ceilings = boosts.ceilings();
-    boolean tie = boosts.isSingle() && top.hasOneKey();
+    FieldBoost lead = boosts.lead();
+    if (lead == null) {
+      offerInOrderOfId(ceilings.applyAsDouble(Column.MISSING), lifted);
+      return;
+    }
     for (int number = 0; number < lead.column().parts(); number++) {
       ColumnPart part = lead.column().part(number);
       int distinct = part.column().distinct();
       int step = 0;
       while (step < distinct
-          && offerBoosted(part, lead.rises() ? distinct - step : step + 1, ceilings, tie)) {
+          && offerBoosted(part, lead.rises() ? distinct - step : step + 1, ceilings, lifted)) {
         step++;
       }
-      offerBoosted(part, Column.MISSING, ceilings, tie);
+      offerBoosted(part, Column.MISSING, ceilings, lifted);
+    }
+  }
+
+  private void offerEach(BitSetIterator rows) {
+    for (int row = rows.nextDoc(); row != RowSource.END; row = rows.nextDoc()) {
+      if (matches.has(row)) {
+        offerByScore(row, scoreOf(row));
+      }
+    }
+  }
+
+  private void offerInOrderOfId(double ceiling, @Nullable FixedBitSet lifted) {
+    RowsObject rows = matches.rows;
+    for (int row = 0; row < rows.size() && wantsScore(ceiling); ) {
+      boolean restLose = matches.has(row) && !offerUnder(ceiling, lifted, row) && top.hasOneKey();
+      row = restLose ? rows.start(rows.shard(row) + 1) : row + 1;
     }
   }
 
   /** False if no row with this ordinal's factor or a lower one can be a hit. */
   private boolean offerBoosted(
-      ColumnPart part, int ordinal, IntToDoubleFunction ceilings, boolean tie) {
-    float ceiling = (float) ceilings.applyAsDouble(part.offset() + ordinal);
-    boolean wanted = top.wantsRank(SortKey.ofScore(ceiling));
+      ColumnPart part, int ordinal, IntToDoubleFunction ceilings, @Nullable FixedBitSet lifted) {
+    double ceiling = ceilings.applyAsDouble(part.offset() + ordinal);
+    boolean wanted = wantsScore(ceiling);
     if (wanted) {
-      offerRowsOf(part, ordinal, true, tie, this::offerByScore);
+      offerRowsOf(part, ordinal, true, row -> offerUnder(ceiling, lifted, row));
     }
     return wanted;
   }
 
-  private boolean offerByScore(int row) {
+  /** Offers a row unless it was as a lifted one. False if it loses even with the highest score. */
+  private boolean offerUnder(double ceiling, @Nullable FixedBitSet lifted, int row) {
+    if (lifted != null && lifted.get(row)) {
+      return true;
+    }
     float score = scoreOf(row);
-    return top.offer(row, SortKey.ofScore(score), score);
+    return offerByScore(row, score) || score < ceiling;
+  }
+
+  private boolean offerByScore(int row, float score) {
+    return wantsScore(score) && top.offer(row, SortKey.ofScore(score), score);
+  }
+
+  private boolean wantsScore(double score) {
+    return top.wantsRank(SortKey.ofScore((float) score));
   }
 
   /**
    * A row of several values is ranked {@code byHighest} of them, or else by its lowest.
    *
-   * @param tie whether only their ids set the rows of one ordinal apart
+   * @param offer false if the row lost, and no other of the ordinal has a better first rank
    */
-  private void offerRowsOf(
-      ColumnPart part, int ordinal, boolean byHighest, boolean tie, IntPredicate offer) {
+  private void offerRowsOf(ColumnPart part, int ordinal, boolean byHighest, IntPredicate offer) {
     Column column = part.column();
     RowsObject rows = matches.rows;
     for (int at = column.start(ordinal), end = column.start(ordinal + 1); at < end; ) {
@@ -118,7 +148,7 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
           && (!column.isMulti()
               || ordinal == (byHighest ? column.highest(index) : column.ordinal(index)))
           && !offer.test(row)
-          && tie) {
+          && top.hasOneKey()) {
         // The rest of this shard's rows with that value have higher ids, and would lose too.
         int nextShard = rows.start(rows.shard(row) + 1);
         at = nextShard == rows.size() ? end : column.placeOf(part.countBefore(nextShard), at, end);
