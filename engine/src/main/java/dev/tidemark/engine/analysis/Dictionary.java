@@ -24,6 +24,15 @@ public interface Dictionary {
   /** One unsigned byte of a term, or {@link #ENDED}. */
   int byteAt(int number, int offset);
 
+  /** Where a term ends, or has its first byte from an offset on that is below a or not ASCII. */
+  default int endOfLetters(int number, int from) {
+    int end = from;
+    while ((byte) byteAt(number, end) >= 'a') {
+      end++;
+    }
+    return end;
+  }
+
   /** The first term that is not below {@code key}, or else {@link #size}. */
   default int ceiling(byte[] key) {
     return ceiling(key, 0, size());

@@ -32,22 +32,16 @@ final class Booster {
 
   private final Factor[] factors;
 
-  /** The place of the first boost by a number, or -1. */
-  private final int lead;
-
   private Booster(List<Boost> boosts, CollectionSpec spec) {
     factors = new Factor[boosts.size()];
-    int first = -1;
-    for (int at = factors.length - 1; at >= 0; at--) {
+    for (int at = 0; at < factors.length; at++) {
       Boost boost = boosts.get(at);
       if (boost.filter() != null) {
         factors[at] = new FilterBoost(RowFilter.allOf(boost.filter(), spec), boost.weight());
       } else {
         factors[at] = new FieldBoost(Objects.requireNonNull(boost.field()), boost.weight(), spec);
-        first = at;
       }
     }
-    lead = first;
   }
 
   static @Nullable Booster of(Query query) {
@@ -81,7 +75,8 @@ final class Booster {
   @Nullable FixedBitSet fewLifted() {
     FixedBitSet all = null;
     for (Factor factor : factors) {
-      if (factor.fewLifted() instanceof FixedBitSet some) {
+      FixedBitSet some = factor.fewLifted();
+      if (some != null) {
         all = all == null ? new FixedBitSet(some.length()) : all;
         all.or(some);
       }
@@ -89,9 +84,15 @@ final class Booster {
     return all;
   }
 
-  /** The boost whose column lists the rows in roughly the order of their factors, if any does. */
+  /** The boost by a number that sets the present segment's rows furthest apart, if there is one. */
   @Nullable FieldBoost lead() {
-    return lead < 0 ? null : (FieldBoost) factors[lead];
+    FieldBoost lead = null;
+    for (Factor factor : factors) {
+      if (factor instanceof FieldBoost each && (lead == null || each.spread() > lead.spread())) {
+        lead = each;
+      }
+    }
+    return lead;
   }
 
   /**
@@ -99,6 +100,7 @@ final class Booster {
    * It multiplies in the order that {@link #factor} does, so no rounding lifts a row above it.
    */
   IntToDoubleFunction ceilings() {
+    int lead = Arrays.asList(factors).indexOf(lead());
     double[] most = Arrays.stream(factors).mapToDouble(Factor::most).toArray();
     return ordinal -> {
       double product = 1;

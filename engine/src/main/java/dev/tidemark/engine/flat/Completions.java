@@ -31,7 +31,19 @@ record Completions(byte[] start, boolean skipsCodes) {
     scan(terms, TermRun.all(terms), found);
   }
 
-  /** The same, given a run that has them all. */
+  /** The highest count among them, or {@code least}. Only a term that would raise it is read. */
+  long mostRows(TermCounts table, long least) {
+    TermRun run = TermRun.all(table).narrowedTo(start, table);
+    long most = least;
+    for (int t = run.from(); t < run.to(); t++) {
+      if (table.count(t) > most && !(skipsCodes && lettersOfCode(table, t, start.length) > 0)) {
+        most = table.count(t);
+      }
+    }
+    return most;
+  }
+
+  /** As {@link #scan(Dictionary, IntConsumer)}, given a run that has them all. */
   void scan(Dictionary terms, TermRun among, IntConsumer found) {
     TermRun run = among.narrowedTo(start, terms);
     for (int t = run.from(); t < run.to(); ) {
@@ -53,11 +65,8 @@ record Completions(byte[] start, boolean skipsCodes) {
    * @param known how many of its bytes are known to be letters
    */
   static int lettersOfCode(Dictionary terms, int number, int known) {
-    for (int letters = known; ; letters++) {
-      byte next = (byte) terms.byteAt(number, letters);
-      if (next < 'a') {
-        return letters > 1 && next >= '0' && next <= '9' ? letters : 0;
-      }
-    }
+    int letters = terms.endOfLetters(number, known);
+    int next = terms.byteAt(number, letters);
+    return letters > 1 && next >= '0' && next <= '9' ? letters : 0;
   }
 }

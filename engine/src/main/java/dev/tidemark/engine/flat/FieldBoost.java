@@ -62,6 +62,13 @@ final class FieldBoost implements Booster.Factor {
     return most;
   }
 
+  /** The ratio between the factors of its highest and lowest stored values, of 1 or more. */
+  float spread() {
+    int highest = column().stored.distinct();
+    float ratio = factorOf(highest) / factorOf(Math.min(1, highest));
+    return Math.max(ratio, 1 / ratio);
+  }
+
   float factorOf(int ordinal) {
     int slot = ordinal % SLOTS;
     if (ordinals[slot] != ordinal) {

@@ -106,6 +106,7 @@ record FieldPostings(
     once.elementsCount = 0;
     index.findAll(
         completions,
+        scratch.prefetch,
         place -> {
           if (values == null && index.isRepeated(place)) {
             ofTerm(place, found);

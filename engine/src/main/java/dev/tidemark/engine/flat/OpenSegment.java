@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ final class OpenSegment implements Patcher.Opened {
   private final PieceRows pieceRows;
   private volatile @Nullable RowWeights weights;
 
+  /** It is shared with the same segment under any layers. */
+  private final AtomicReference<@Nullable DeadRows> lastDead;
+
   private OpenSegment(
       CollectionSpec spec,
       Piece piece,
@@ -56,6 +60,7 @@ final class OpenSegment implements Patcher.Opened {
       List<FlatObject> objects) {
     this.piece = piece;
     this.objects = objects;
+    lastDead = new AtomicReference<>();
     this.pieceRows = new PieceRows(piece, rows);
     this.rows = rows;
     this.indexes = indexes;
@@ -88,6 +93,7 @@ final class OpenSegment implements Patcher.Opened {
     indexes = stored.indexes;
     objects = stored.objects;
     pieceRows = stored.pieceRows;
+    lastDead = stored.lastDead;
   }
 
   /** As {@link RowsObject#under}. */
@@ -155,6 +161,16 @@ final class OpenSegment implements Patcher.Opened {
   /** Whether a search of these of the piece's shards reads every row of the segment. */
   boolean isAllIn(ShardSet shards) {
     return whole && shards.equals(piece.shards());
+  }
+
+  /** Searches may race here, and either result will do. */
+  DeadRows deadRows(BitSet dead) {
+    DeadRows known = lastDead.get();
+    if (known == null || !known.marks().refersTo(dead)) {
+      known = DeadRows.of(dead, rows.size());
+      lastDead.set(known);
+    }
+    return known;
   }
 
   int liveRows(ShardSet shards, BitSet dead) {

@@ -52,13 +52,16 @@ final class PassingRows {
         || !joined.isEmpty()
         || plain.size() > 1
         || !plain.getFirst().countsRows()
-        || dead.cardinality() > rows.size() / ROWS_PER_TEST) {
+        || segment.deadRows(dead).count() > rows.size() / ROWS_PER_TEST) {
       return mask().cardinality();
     }
     ColumnFilter only = plain.getFirst();
     int live = only.count();
-    for (int row = dead.nextSetBit(0); row >= 0; block.size = 0) {
-      for (; row >= 0 && !block.isFull(); row = dead.nextSetBit(row + 1)) {
+    DeadRows gone = segment.deadRows(dead);
+    int[] few = gone.few();
+    for (int at = 0, row = -1; at < gone.count(); block.size = 0) {
+      for (; at < gone.count() && !block.isFull(); at++) {
+        row = few != null ? few[at] : dead.nextSetBit(row + 1);
         block.add(row, 0);
       }
       only.apply(block);

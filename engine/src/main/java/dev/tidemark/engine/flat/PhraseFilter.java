@@ -89,9 +89,10 @@ final class PhraseFilter implements Restriction {
           byAnalyzer.computeIfAbsent(
               segment.analyzerOf(field.field()),
               name -> new WordSequence(phrase, Analysis.named(name)));
+      TextMatcher rows = allWords.matcher(segment, List.of(field), context);
       if (sequence.isAllStopWords()) {
         open.add(new InField(field.place(), sequence, row -> row));
-      } else if (allWords.matcher(segment, List.of(field), context) instanceof TextMatcher rows) {
+      } else if (rows != null) {
         open.add(new InField(field.place(), sequence, rows::seek));
       }
     }

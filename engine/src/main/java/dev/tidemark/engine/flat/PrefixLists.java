@@ -97,6 +97,7 @@ final class PrefixLists {
     var mostRepeats = new char[index.rows()];
     index.findAll(
         completions,
+        new Prefetch(),
         place -> {
           index.markRowsAt(place, all);
           if (index.isRepeated(place)) {

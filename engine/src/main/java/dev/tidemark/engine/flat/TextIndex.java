@@ -56,6 +56,9 @@ final class TextIndex implements IndexObject, Dictionary {
     }
   }
 
+  /** A longer run is mostly of codes, which a scan jumps over. */
+  private static final int MOST_PREFETCHED_TERMS = 4_096;
+
   /** Null if it is of a column's values and was never stored. */
   private final @Nullable IndexLabel label;
 
@@ -195,8 +198,14 @@ final class TextIndex implements IndexObject, Dictionary {
   }
 
   /** Gives the places of a word's completions. */
-  void findAll(Completions completions, IntConsumer found) {
-    TermRun run = guides == null ? TermRun.all(this) : guides.trie.runWith(completions.start());
+  void findAll(Completions completions, Prefetch batch, IntConsumer found) {
+    byte[] start = completions.start();
+    TermRun run =
+        (guides == null ? TermRun.all(this) : guides.trie.runWith(start)).narrowedTo(start, this);
+    for (int t = run.from(); t < run.from() + Math.min(run.size(), MOST_PREFETCHED_TERMS); t++) {
+      batch.add(bytes, placeOf(t) + TEXT_AT - 1);
+    }
+    batch.flush();
     completions.scan(this, run, t -> found.accept(placeOf(t)));
   }
 
@@ -311,6 +320,17 @@ final class TextIndex implements IndexObject, Dictionary {
   public int byteAt(int number, int offset) {
     int at = placeOf(number);
     return offset < textLength(at) ? Byte.toUnsignedInt(bytes.get(at + TEXT_AT + offset)) : ENDED;
+  }
+
+  @Override
+  public int endOfLetters(int number, int from) {
+    int at = placeOf(number);
+    int length = textLength(at);
+    int end = from;
+    while (end < length && bytes.get(at + TEXT_AT + end) >= 'a') {
+      end++;
+    }
+    return end;
   }
 
   int placeOf(int number) {

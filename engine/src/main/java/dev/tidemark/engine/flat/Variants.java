@@ -103,7 +103,11 @@ final class Variants {
     for (String other : ends == null ? List.<String>of() : ends.others()) {
       finished = Math.max(finished, list(other, Closeness.COMPLETION));
     }
-    scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
+    if (completions != null) {
+      finished = completions.mostRows(table, finished);
+    } else {
+      scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
+    }
     corrected = finished;
     if (reach.compareTo(Reach.TYPOS) >= 0 && mayHaveTypos(term)) {
       shared = EnglishForms.isLetters(term) ? vocabulary.shared.get() : SharedTerms.NONE;

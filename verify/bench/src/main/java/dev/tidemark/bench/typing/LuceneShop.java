@@ -3,9 +3,11 @@ package dev.tidemark.bench.typing;
 import dev.tidemark.api.Boost;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.bench.run.Parallel;
 import dev.tidemark.bench.typing.Shop.Item;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.DoubleField;
@@ -61,6 +64,7 @@ import org.apache.lucene.util.IOUtils;
  * allows a typo only where it is told of one, and breaks no ties by id.
  */
 final class LuceneShop implements Closeable {
+  private static final int LOADERS = 4;
   private static final List<String> TEXTS = List.of("title", "body");
 
   private final Directory directory;
@@ -74,9 +78,10 @@ final class LuceneShop implements Closeable {
     config.setOpenMode(
         rows == 0 ? IndexWriterConfig.OpenMode.APPEND : IndexWriterConfig.OpenMode.CREATE);
     try (var writer = new IndexWriter(directory, config)) {
-      for (int row = 0; row < rows; row++) {
-        writer.addDocument(document(shop, row));
-      }
+      Parallel.forEach(
+          IntStream.range(0, LOADERS).boxed().toList(),
+          LOADERS,
+          first -> load(writer, shop, first, rows));
     }
     searcher = new IndexSearcher(DirectoryReader.open(directory));
     searcher.setQueryCache(null);
@@ -86,6 +91,16 @@ final class LuceneShop implements Closeable {
         values.add(DocValues.getSortedSet(leaf.reader(), facet));
       }
       ordinals.put(facet, OrdinalMap.build(null, values.toArray(SortedSetDocValues[]::new), 0.25f));
+    }
+  }
+
+  private static void load(IndexWriter writer, Shop shop, int first, int rows) {
+    try {
+      for (int row = first; row < rows; row += LOADERS) {
+        writer.addDocument(document(shop, row));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -135,7 +150,8 @@ final class LuceneShop implements Closeable {
     var counts = new int[Shop.FACETS.size()][Shop.BRANDS];
     for (LeafReaderContext leaf : searcher.getLeafContexts()) {
       var matches = new FixedBitSet(leaf.reader().maxDoc() + 1);
-      if (weight.scorer(leaf) instanceof Scorer scorer) {
+      Scorer scorer = weight.scorer(leaf);
+      if (scorer != null) {
         matches.or(scorer.iterator());
       }
       for (int facet = 0; facet < counts.length; facet++) {
