@@ -145,6 +145,10 @@ class ClusterTest(unittest.TestCase):
             self.assertEqual(self.ids(published["change"]), expected)
         self.assertEqual(self.ids(self.client.rollback(self.name, "last")), ["drafted", "late"])
 
+    def test_sets_the_residency(self) -> None:
+        status = self.client.set_residency(self.name, "on_demand")
+        self.assertEqual(status["residency"], "on_demand")
+
     def test_stops_at_a_quota_and_goes_on_after_deletes(self) -> None:
         rows = [{"id": f"r{n}", "title": f"table {os.urandom(40).hex()}"} for n in range(3000)]
         self.ids(self.client.write(self.name, rows))

@@ -3,7 +3,10 @@ package dev.tidemark.sim;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Residency;
 import dev.tidemark.sim.reference.Feature;
 import dev.tidemark.sim.reference.Request;
 import dev.tidemark.sim.reference.Trial;
@@ -14,6 +17,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,8 @@ public final class ModelRun {
   private static final long FAULTY_MS = 20_000;
   private static final long ROUND_LIMIT_MS = 600_000;
 
+  private static final List<String> RIVALS = List.of("rival1", "rival2");
+
   private final long seed;
   private final Dice dice;
   private final Simulation sim;
@@ -60,7 +66,17 @@ public final class ModelRun {
 
   /** Runs one seed. {@code tracer}, if there is one, is given a line for all that happens. */
   public static Verdict run(long seed, Set<Feature> features, @Nullable Consumer<String> tracer) {
-    var run = new ModelRun(seed, features);
+    return run(new ModelRun(seed, features), tracer);
+  }
+
+  /** The same for an on-demand collection, which two large ones keep putting to sleep. */
+  static Verdict runOnDemand(long seed, @Nullable Consumer<String> tracer) {
+    var run = new ModelRun(seed, EnumSet.allOf(Feature.class));
+    run.driver.residency = Residency.ON_DEMAND;
+    return run(run, tracer);
+  }
+
+  private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
     run.sim.tracer = tracer;
     try {
       run.run();
@@ -79,10 +95,27 @@ public final class ModelRun {
     sim.addWorker();
     sim.store.slow = dice.chance(0.5);
     sim.clock.run(300);
+    if (driver.residency != null) {
+      RIVALS.forEach(this::addRival);
+    }
     backUpAtCall = dice.between(5, 45);
     round(Trial.FIRST_BURSTS);
     restore();
     round(Trial.LATER_BURSTS);
+  }
+
+  private void addRival(String name) {
+    sim.call(
+        new Call.Create(
+            Client.spec(name, 1, sim.nodes.size()).withResidency(Residency.ON_DEMAND), 0));
+    new PatientWriter(sim).save(name, () -> IntStream.range(0, 40), 4 * MB);
+  }
+
+  private void searchRival() {
+    var search =
+        new SimSearch(
+            sim, dice.pick(sim.nodes), dice.pick(RIVALS), new Read.Current(null, 0, false));
+    search.start();
   }
 
   private void round(int bursts) {
@@ -94,6 +127,9 @@ public final class ModelRun {
         () -> over[0] || sim.clock.nowMs() >= healAtMs,
         faultGapMs,
         () -> faults.inject(dice.pick(FAULTS)));
+    if (driver.residency != null) {
+      sim.repeatUntil(() -> over[0] || sim.clock.nowMs() >= healAtMs, 100, this::searchRival);
+    }
     int thinkMs = (int) dice.spread(1, 500);
     for (int user = 0; user < Trial.USERS; user++) {
       act(user, thinkMs);

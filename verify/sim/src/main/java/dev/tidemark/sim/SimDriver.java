@@ -13,6 +13,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Residency;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
@@ -54,6 +55,9 @@ final class SimDriver {
   private final SimPipeline pipeline;
   private final Hindsight hindsight;
   private final SimAppender appender;
+
+  /** That of the collections which it creates. */
+  @Nullable Residency residency;
 
   SimDriver(Simulation sim, Trial trial) {
     this.sim = sim;
@@ -211,7 +215,9 @@ final class SimDriver {
               create.opaque()
                   ? new IndexSettings.Opaque("")
                   : new IndexSettings.Text(Schema.DEFAULT_ANALYZER));
-      var spec = new CollectionSpec(name, 0, create.shards(), 2, fields(Schema.FIRST), indexes);
+      var spec =
+          new CollectionSpec(name, 0, create.shards(), 2, fields(Schema.FIRST), indexes)
+              .withResidency(residency);
       return create.opaque()
           ? spec.withEngine("list").withSettings("")
           : spec.withEngine(CollectionSpec.BUILT_IN_ENGINE);

@@ -55,6 +55,12 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
         status -> {
           if (read == Action.Read.READ_SERVED) {
             search(0, answer -> replyOf(answer, null), outcome);
+          } else if (read == Action.Read.READ_SETTLED && status.state() == State.ASLEEP) {
+            var again =
+                new Outcome<Reply>(
+                    _ -> outcome.refused().accept(notYet("it has only just woken")),
+                    outcome.refused());
+            await(0, again);
           } else if (read == Action.Read.READ_SETTLED && status.state() != State.SETTLED) {
             outcome.refused().accept(notYet("it has not settled: " + status.waits()));
           } else {

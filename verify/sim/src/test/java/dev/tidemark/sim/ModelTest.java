@@ -22,6 +22,14 @@ class ModelTest {
   }
 
   @Test
+  void soIsEveryReplyAboutACollectionThatKeepsFallingAsleep() {
+    assertThat(
+            LongStream.range(0, 30).parallel().mapToObj(seed -> ModelRun.runOnDemand(seed, null)))
+        .extracting(Verdict::failure)
+        .containsOnlyNulls();
+  }
+
+  @Test
   void aSeedReplays() {
     assertThat(run(7)).isEqualTo(run(7));
   }

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.trace;
 
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Served;
 import dev.tidemark.wire.TraceNotes;
 import java.util.HashMap;
@@ -19,6 +20,11 @@ final class Timeline {
    * How long a version is remembered with no seal that needs it: one may be on its way to the log.
    */
   private static final long KEPT_MICROS = 5_000_000;
+
+  /**
+   * How long a seal is followed while its collection has no entry, as an opaque sleeper has none.
+   */
+  private static final long WITHOUT_ENTRY_MICROS = 60_000_000;
 
   private static final int MAX_ROUNDS = 1_024;
   private static final int MAX_SEALS = 4_096;
@@ -113,6 +119,11 @@ final class Timeline {
     Served served =
         Objects.requireNonNullElse(
             assignment.served(), new Served(now.number(), now.number(), now.through(), 0));
+    CollectionSpec spec = assignment.spec();
+    if (entries.isEmpty() && spec != null && spec.onDemand()) {
+      seals
+          .clear(); // An engine's own seals have slept with their collection, and no search waited.
+    }
     Entry entry = entries.get(node);
     if (entry == null) {
       entry = new Entry();
@@ -204,6 +215,9 @@ final class Timeline {
 
   /** Forgets the versions that no trace needs any more, and says whether any is left to forget. */
   boolean trim(long now) {
+    if (entries.isEmpty()) {
+      seals.values().removeIf(seal -> now - seal.arrivedAt > WITHOUT_ENTRY_MICROS);
+    }
     lengths.forgetThrough(seals.isEmpty() ? servedThrough() : seals.firstKey() - 1);
     long needed = (seals.isEmpty() ? now : seals.firstEntry().getValue().arrivedAt) - KEPT_MICROS;
     while (!rounds.isEmpty()

@@ -88,6 +88,16 @@ class TracesTest {
   }
 
   @Test
+  void norDoesOneThatOnlyItsOwnEngineCanCheck() {
+    NODES.forEach(node -> traces.sent(node, new ToPeer.Open(new Session(1, 2), 1), 900_000));
+    append(1_001, 1_004, saved());
+    traces.saved(
+        "shop", ((Change.Seal) submit.change()).segments(), false, 1, 1_000_000, 1_004_000);
+    traces.advance(90_000_000);
+    assertThat(traces.waiting(90_000_000)).isEmpty();
+  }
+
+  @Test
   void aFollowerThatWasNotWaitedForIsNotBlamed() {
     save(1_001);
     loaded("n1", 1_005);
