@@ -61,7 +61,7 @@ class SleepMutantsTest {
   void offeringARouteBeforeTheWakeHasEnded() throws Exception {
     var mutant =
         new Mutant(folder, "planner/barrier/Barrier.java", "!collection.isWaking()", "true");
-    assertThat(mutant.run(Turns.class)).contains("but was");
+    assertThat(mutant.run(SlowWake.class)).contains("but was");
   }
 
   static final class Unread implements Supplier<String> {
@@ -93,11 +93,11 @@ class SleepMutantsTest {
     }
   }
 
-  static final class Turns implements Supplier<String> {
+  static final class SlowWake implements Supplier<String> {
     @Override
     public String get() {
       return Trials.of(
-          new SleepTest(), SleepTest::fiveTimesTheMemoryTakesTurnsAndNoSearchIsRefused);
+          new SleepTest(), SleepTest::searchesThatReachItsNodesDuringASlowWakeWaitForIt);
     }
   }
 }

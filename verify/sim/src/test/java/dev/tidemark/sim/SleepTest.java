@@ -45,6 +45,16 @@ class SleepTest extends Script {
   }
 
   @Test
+  void searchesThatReachItsNodesDuringASlowWakeWaitForIt() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 20);
+    sim.nodes.forEach(node -> node.linkBytesPerSecond = 5 * MB);
+    keepSearching(50, SHOP);
+    run(8 * SECOND);
+    assertNoSearchWasRefused();
+  }
+
+  @Test
   void fiveTimesTheMemoryTakesTurnsAndNoSearchIsRefused() {
     cluster(2, 100 * MB);
     List<String> names = sleepers("shop", 25, 20);
