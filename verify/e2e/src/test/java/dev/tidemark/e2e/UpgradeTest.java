@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,12 +15,15 @@ import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
 import dev.tidemark.model.status.CheckpointList;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +39,7 @@ class UpgradeTest {
       Path.of("../../server/coordinator/src/test/samples/format-2/backup");
 
   private static final Path FORMAT_4 = BACKUP.getParent().resolveSibling("format-4");
+  private static final String FORMAT_4_COORDINATOR = "127.0.0.1:12000";
 
   private record Row(long w) {}
 
@@ -74,12 +79,29 @@ class UpgradeTest {
   }
 
   @Test
-  void aBackupOfFormat4IsServedWhole(@TempDir Path temp) {
+  void aBackupOfFormat4IsServedWhole(@TempDir Path temp) throws IOException {
     Trees.copy(FORMAT_4.resolve("backup"), temp.resolve("backup"));
+    moveToAFreePort(temp.resolve("backup/manifest"));
     try (LocalCluster cluster = Clusters.named("upgraded-4").nodes(1).start();
         TidemarkClient client = Clusters.client(cluster)) {
       restore(cluster, temp.resolve("backup"));
       checkFormat4(client);
+    }
+  }
+
+  /**
+   * A restore dials the backup's coordinator to see that it has stopped, and another program may
+   * have that port. The new one has as many digits, so every other byte stays as 0.5.0 wrote it.
+   */
+  private static void moveToAFreePort(Path manifest) throws IOException {
+    String bytes;
+    try (var in = new GZIPInputStream(Files.newInputStream(manifest))) {
+      bytes = new String(in.readAllBytes(), ISO_8859_1);
+    }
+    assertThat(bytes).containsOnlyOnce(FORMAT_4_COORDINATOR);
+    String moved = bytes.replace(FORMAT_4_COORDINATOR, "127.0.0.1:" + Ports.next(Set.of()));
+    try (var out = new GZIPOutputStream(Files.newOutputStream(manifest))) {
+      out.write(moved.getBytes(ISO_8859_1));
     }
   }
 
