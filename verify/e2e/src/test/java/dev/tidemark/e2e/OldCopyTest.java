@@ -68,12 +68,7 @@ class OldCopyTest {
   void start() throws IOException {
     Files.createDirectory(dir.resolve("store"));
     startCoordinator("c1");
-    start(
-        "worker",
-        "w1",
-        "--id=w1",
-        "--port=" + Ports.next(Set.of()),
-        "--http-port=" + Ports.next(Set.of()));
+    startWorker();
     startNode();
     Eventually.holds(
         () -> assertThatCode(() -> client.admin().create("shop", SHOP)).doesNotThrowAnyException());
@@ -109,6 +104,23 @@ class OldCopyTest {
     startNode();
 
     assertRefusesUntilTheLossIsAccepted();
+  }
+
+  /** No worker runs until the copy is made, so its row is in the log, and it needs no file. */
+  @Test
+  void acceptingTheLossIsEnoughForACopyWhoseRowsAreInItsLog() throws IOException {
+    client.admin().drop("shop");
+    client.admin().create("shop", SHOP);
+    kill("worker");
+    client.write("shop", "{\"id\": \"p0\"}".getBytes(UTF_8), "logged");
+    kill("coordinator");
+    Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
+    startCoordinator("c1");
+    startWorker();
+    writeThreeMore();
+    kill("coordinator");
+    assertRefusesTwice(() -> {}, "it is an old copy");
+    assertGoesOnOnceTheLossIsAccepted();
   }
 
   @Test
@@ -310,6 +322,15 @@ class OldCopyTest {
 
   private Process startCoordinator(String folder) throws IOException {
     return start("coordinator", folder, "--id=c1", "--http-port=" + Ports.next(Set.of()));
+  }
+
+  private void startWorker() throws IOException {
+    start(
+        "worker",
+        "w1",
+        "--id=w1",
+        "--port=" + Ports.next(Set.of()),
+        "--http-port=" + Ports.next(Set.of()));
   }
 
   private void startNode() throws IOException {

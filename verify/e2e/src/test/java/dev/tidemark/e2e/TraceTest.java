@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,13 +67,11 @@ class TraceTest {
   }
 
   private static ChangeTrace traceUnder(FaultPlan plan, Role role, int rows) {
-    cluster.processes(role).forEach(process -> process.setFaults(plan));
     try {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300)); // Until they have read it.
+      Eventually.suffer(cluster.processes(role), plan);
       return trace(rows);
     } finally {
-      cluster.processes(role).forEach(process -> process.setFaults(FaultPlan.NONE));
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+      Eventually.suffer(cluster.processes(role), FaultPlan.NONE);
     }
   }
 
@@ -131,14 +127,13 @@ class TraceTest {
     var copies = Eventually.settled(client, "lone").placement();
     assertThat(copies).hasSize(1);
     LocalProcess holder = cluster.process(copies.getFirst().node());
-    holder.setFaults(plan(Map.of(), "error=1", Map.of()));
     try {
-      Eventually.holds(() -> assertThat(holder.log()).content().contains("store=error=1"));
+      Eventually.suffer(List.of(holder), plan(Map.of(), "error=1", Map.of()));
       assertThat(trace("lone", BULK_ROWS).bytes()).isGreaterThan(200_000);
       assertThat(client.admin().status("lone").placement())
           .allMatch(copy -> copy.node().equals(holder.id()));
     } finally {
-      holder.setFaults(FaultPlan.NONE);
+      Eventually.suffer(List.of(holder), FaultPlan.NONE);
       client.admin().drop("lone");
     }
   }

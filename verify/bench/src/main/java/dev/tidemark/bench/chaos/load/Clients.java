@@ -23,10 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/**
- * All the clients of a run. Searches stop only for the audits, and writes and operations go in
- * rounds.
- */
+/** All the clients of a run. Searches go on throughout, and writes and operations go in rounds. */
 public final class Clients implements AutoCloseable {
   /** Past both deadlines, so that the history shows by how much one was missed. */
   private static final Duration GIVE_UP = Duration.ofSeconds(200);
@@ -51,7 +48,7 @@ public final class Clients implements AutoCloseable {
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
   private final AtomicInteger visits = new AtomicInteger();
   private List<String> nodes = List.of();
-  private volatile boolean auditing;
+  private volatile boolean visitsPaused;
   private volatile boolean writing;
   private volatile boolean closed;
 
@@ -181,7 +178,7 @@ public final class Clients implements AutoCloseable {
   private void visit(Shelf shelf, SplittableRandom visitor) {
     visits.incrementAndGet();
     try {
-      if (!auditing) {
+      if (!visitsPaused) {
         reader.visit(shelf, visitor);
       }
     } finally {
@@ -190,16 +187,16 @@ public final class Clients implements AutoCloseable {
   }
 
   /**
-   * No search of an audit may be refused, so the visits end first. On a busy machine they can be
-   * more than an engine serves, and a node is then right to refuse any search.
+   * No search of an audit may be refused, although the visits go on. They pause only beside a
+   * user's engine, which may serve fewer than they ask. A node is then right to refuse any search.
    */
   private void audit() {
-    auditing = true;
-    while (visits.get() > 0) {
+    visitsPaused = shelves.stream().anyMatch(shelf -> shelf.samples != null);
+    while (visitsPaused && visits.get() > 0) {
       Clock.sleep(Duration.ofMillis(20));
     }
     shelves.forEach(reader::audit);
-    auditing = false;
+    visitsPaused = false;
   }
 
   /**
