@@ -1,7 +1,9 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tidemark.api.Headers;
 import dev.tidemark.local.ClusterOptions;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
@@ -92,6 +94,15 @@ class CellCuresTest {
       fill(cluster, "home", FIRST, 3);
       cluster.killAll();
       of(cluster, FIRST).forEach(LocalProcess::start);
+      var http = new Http(cluster.url());
+      Eventually.holds(() -> assertThatCode(() -> http.get("/healthz")).doesNotThrowAnyException());
+      Eventually.holds(() -> http.call("GET", "/v1/cluster", "", Headers.ALLOW_PARTIAL, "1").ok());
+      List<LocalProcess> coordinators = cluster.processes(FIRST, Role.COORDINATOR);
+      coordinators.forEach(LocalProcess::pause);
+      // The node then owes this call a fence, and passes on no other until that has arrived.
+      assertThat(http.call("DELETE", "/v1/cells/" + SECOND, "").status()).isEqualTo(503);
+      coordinators.forEach(LocalProcess::kill);
+      coordinators.forEach(LocalProcess::start);
       Eventually.holds(() -> cli(cluster).ok("forget-cell", SECOND));
       awaitRows(cluster.process("n1"), "home", 3, 0);
     }
