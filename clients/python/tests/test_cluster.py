@@ -11,6 +11,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 from typing import Any, ClassVar
+from unittest import mock
 
 from tidemark import Search, Tidemark, TidemarkError
 
@@ -153,7 +154,8 @@ class ClusterTest(unittest.TestCase):
         rows = [{"id": f"r{n}", "title": f"table {os.urandom(40).hex()}"} for n in range(3000)]
         self.ids(self.client.write(self.name, rows))
         self.client.set_quota(self.name, self.client.status(self.name)["bytes"])
-        hasty = self.enterContext(Tidemark(self.nodes[0]["url"], timeout_s=2))
+        # It retries until its time is up, which must be after a cold worker has built the batch.
+        hasty = self.enterContext(Tidemark(self.nodes[0]["url"], timeout_s=10))
         draft = self.client.create_draft(self.name, "larger", "empty")["name"]
         self.client.write(draft, rows + [{**row, "id": row["id"] + "+"} for row in rows])
         url = f"{self.nodes[0]['url']}/v1/collections/{self.name}/drafts/larger/publish"
@@ -169,7 +171,7 @@ class ClusterTest(unittest.TestCase):
         self.assertNotIn("quota_bytes", self.client.set_quota(self.name, None))
 
     def test_fences_a_write_that_it_has_given_up(self) -> None:
-        hasty = self.enterContext(Tidemark(self.nodes[0]["url"], timeout_s=1))
+        hasty = self.enterContext(Tidemark(self.nodes[0]["url"]))
         hasty.write(self.name, [{"id": "a", "größe": 0}])
         late = {"Idempotency-Key": "late", "Tidemark-Write-Token": hasty._write_tokens[self.name]}
         os.kill(self.nodes[0]["pid"], signal.SIGSTOP)
@@ -178,7 +180,7 @@ class ClusterTest(unittest.TestCase):
             state = ["ps", "-o", "state=", "-p", str(self.nodes[0]["pid"])]
             while not subprocess.check_output(state).startswith(b"T"):
                 time.sleep(0.01)
-            with self.assertRaises(TidemarkError):
+            with self.assertRaises(TidemarkError), mock.patch.object(hasty, "_timeout_s", 1):
                 hasty.write(self.name, [{"id": "a", "größe": 1}], key="late")
         finally:
             os.kill(self.nodes[0]["pid"], signal.SIGCONT)

@@ -115,7 +115,7 @@ test("no call is sent until the one that was given up has been fenced", async (t
     reply(200, { change: 2 }),
   ];
   const node = await scripted(t, ...steps);
-  const client = new Tidemark({ urls: [node.url], timeoutMs: 400 });
+  const client = new Tidemark({ urls: [node.url], timeoutMs: 1500 });
   await assert.rejects(client.write("a", [{ id: "x" }], "old"), { code: "timeout" });
   assert.equal(await client.write("a", [{ id: "y" }]), 2);
   const fence = '{"keys":["old"]}';

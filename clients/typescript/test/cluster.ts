@@ -2,7 +2,6 @@ import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -34,16 +33,7 @@ export async function startCluster(
   ...more: string[]
 ): Promise<Cluster> {
   const dir = await mkdtemp(join(tmpdir(), "tidemark-"));
-  const flags = [
-    "--dir",
-    dir,
-    "--port",
-    `${await freePort()}`,
-    "--nodes",
-    `${nodes}`,
-    "--memory",
-    memory,
-  ];
+  const flags = ["--dir", dir, "--port", "0", "--nodes", `${nodes}`, "--memory", memory];
   const up = spawn(LAUNCHER, ["up", ...flags, ...more], { stdio: ["ignore", "ignore", "inherit"] });
   const exited = once(up, "exit");
   const file = join(dir, "cluster.json");
@@ -68,12 +58,4 @@ export async function startCluster(
       await rm(dir, { recursive: true });
     },
   };
-}
-
-async function freePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
 }

@@ -14,7 +14,6 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.wire.FaultPlan;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -79,9 +78,12 @@ class TraceTest {
     return new FaultPlan(Set.of(), Set.of(), delays, 0, store, knobs);
   }
 
-  private static String longest(ChangeTrace trace) {
+  private static String longest(ChangeTrace trace, String... except) {
     ChangeTrace.Span span =
-        Collections.max(trace.stages(), Comparator.comparingDouble(ChangeTrace.Span::ms));
+        trace.stages().stream()
+            .filter(each -> !List.of(except).contains(each.stage().label()))
+            .max(Comparator.comparingDouble(ChangeTrace.Span::ms))
+            .orElseThrow();
     return span.stage().label() + " " + span.process();
   }
 
@@ -108,12 +110,15 @@ class TraceTest {
     assertThat(longest(trace)).as("%s", trace).startsWith("commit ");
   }
 
+  /** If the store's stamp is due, the upload waits as long for the nodes' answers about it. */
   @Test
   void aSlowWayToTheWorkerIsNetwork() {
 
     ChangeTrace trace =
         traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, BULK_ROWS);
-    assertThat(longest(trace)).as("%s", trace).isEqualTo("network w1");
+    assertThat(longest(trace, "upload")).as("%s", trace).isEqualTo("network w1");
+    assertThat(trace.stages())
+        .anyMatch(span -> span.stage().label().equals("network") && span.ms() >= 0.9 * DELAY_MS);
   }
 
   /**
