@@ -130,9 +130,17 @@ test("a new leader does not say that the nodes are down", async () => {
   const before = await (await fetch(`${url}/v1/cluster`)).json();
   const leader = cluster.coordinators.find(({ id }) => id === before.leader);
   assert.ok(leader);
+  const killedAt = performance.now();
   process.kill(leader.pid, "SIGKILL");
+  /** @type {{error?: object, term: number, nodes_up: number, workers: number, blocked: number}} */
   let now;
   do now = await (await fetch(`${url}/v1/cluster`)).json();
   while (now.error || now.term === before.term);
+  // A node that has not reported to it within 1.5 s is rightly called down, until it does.
+  const late = performance.now() - killedAt >= 1500;
+  const healthy = () => now.nodes_up === 2 && now.workers === 1 && now.blocked === 0;
+  while (late && !healthy() && performance.now() - killedAt < 120_000) {
+    now = await (await fetch(`${url}/v1/cluster`)).json();
+  }
   assert.deepEqual([now.nodes_up, now.workers, now.blocked], [2, 1, 0]);
 });
