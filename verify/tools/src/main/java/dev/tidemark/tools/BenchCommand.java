@@ -56,6 +56,7 @@ import picocli.CommandLine.Parameters;
       PatchBenchCommand.class,
       PlannerBenchCommand.class,
       TypingBenchCommand.class,
+      TenantsBenchCommand.class,
       ProtocolBenchCommand.class,
       BenchCommand.Merge.class,
       BenchCommand.Peer.class,
