@@ -55,6 +55,18 @@ class SleepTest extends Script {
   }
 
   @Test
+  void theSmallTailOfADormantCollectionIsFlushedInTheEnd() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 40);
+    run(10 * SECOND);
+    small(SHOP, 1);
+    run(60 * SECOND);
+    assertThat(sim.state(SHOP).tail().entries()).isNotEmpty();
+
+    until(600 * SECOND, "its flush", () -> sim.state(SHOP).tail().entries().isEmpty());
+  }
+
+  @Test
   void fiveTimesTheMemoryTakesTurnsAndNoSearchIsRefused() {
     cluster(2, 100 * MB);
     List<String> names = sleepers("shop", 25, 20);

@@ -239,13 +239,14 @@ public final class Planner {
   /** What no seal waits for is left to a pass at the next tick, which serves many versions. */
   private void advanceCollections() {
     for (ReplicaSet due = nextDue(); due != null; due = nextDue()) {
-      if (!due.isDropped()) {
+      if (!due.isDropped() && !due.isRetired()) {
         CollectionRuntime runtime = runtimes.get(due.name());
         runtime.advance(statuses::served);
         allocator.advance(runtime);
         sessions.publish(runtime);
         tails.passed(runtime);
         wakes.passed(runtime);
+        runtimes.passed(runtime);
         advanced.add(runtime);
         if (state.agenda().wasTicked(due)) {
           jobs.review(runtime.jobs());
@@ -265,6 +266,7 @@ public final class Planner {
   private void tick() {
     state.tick();
     sessions.tick();
+    runtimes.retire(this::retiring);
     runtimes.tick();
     wakes.tick();
     jobs.tick();
@@ -287,6 +289,12 @@ public final class Planner {
     if (hasPassed(ANNOUNCE_MS) || hasPassed(state.settings().epochMs())) {
       peers.forEach(this::announce);
     }
+  }
+
+  private void retiring(CollectionRuntime runtime) {
+    listings.retiring(runtime);
+    jobs.forget(runtime.jobs());
+    allocator.forget(runtime);
   }
 
   /** Whether a multiple of {@code periodMs} has gone by since the last tick. */

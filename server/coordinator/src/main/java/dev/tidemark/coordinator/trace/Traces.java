@@ -88,6 +88,7 @@ final class Traces {
         timeline(promoted.collection()).lengths.promoted(promoted.length(), append);
         timeline(promoted.collection()).becameCurrent(promoted.length(), at);
       } else if (record instanceof CatalogRecord.Skipped skipped) {
+        timeline(skipped.collection()).becameCurrent(skipped.length(), at);
         skipped
             .changes()
             .forEach(change -> timeline(skipped.collection()).becameCurrent(change, at));

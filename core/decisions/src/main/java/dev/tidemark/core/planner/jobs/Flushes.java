@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Flushes {
   /** A tail that gets a write every three seconds then costs an upload for each two hundred. */
-  private static final long MAX_AGE_MS = 600_000;
+  public static final long MAX_AGE_MS = 600_000;
 
   private static final long MAX_ROWS = 16_384;
 
@@ -152,7 +152,9 @@ public final class Flushes {
         jobs.add(
             new Job.Flush(
                 rules, entries, null, mayMerge ? mergeFor(rules, entries, running) : null));
-      } else if (matters() && newestAt - oldestAt < LONGEST_PAUSE_MS) {
+      } else if (!FlushRules.isUnderWay(state)
+          && matters()
+          && newestAt - oldestAt < LONGEST_PAUSE_MS) {
         collection.wakeAtNextTick(); // A longer pause is found by the planner's round.
       }
     }
@@ -240,6 +242,11 @@ public final class Flushes {
     return Math.max(
         Math.clamp(wroteMs, LEAST_PAUSE_MS, LONGEST_PAUSE_MS),
         Math.min(usualGapMs, LONGEST_PAUSE_MS) * GAPS_IN_A_PAUSE);
+  }
+
+  /** Whether the tail is too small to be flushed for its share of any room. */
+  public boolean isSmall() {
+    return collection.state().tail().all().charge() < LEAST_SHARE_BYTES;
   }
 
   /** Says quickly whether the tail has grown enough to be flushed. */

@@ -124,8 +124,21 @@ public final class Jobs {
     queue(collection);
   }
 
+  /** For one that has no job running, and whose runtime is going. */
+  public void forget(CollectionJobs collection) {
+    Stream.of(toSurvey, quickTurns, longTurns, urgent).forEach(all -> all.remove(collection));
+  }
+
   private void queue(CollectionJobs collection) {
-    collection.candidates().forEach(job -> (job.quick() ? quickTurns : longTurns).add(collection));
+    for (Job job : collection.candidates()) {
+      SequencedSet<CollectionJobs> turns = job.quick() ? quickTurns : longTurns;
+      if (job instanceof Job.Verify) {
+        // It ends a job that has had its turn. Behind 10,000 others, no flush freed its tail.
+        turns.addFirst(collection);
+      } else {
+        turns.add(collection);
+      }
+    }
     if (isUrgent(collection)) {
       urgent.add(collection);
     }

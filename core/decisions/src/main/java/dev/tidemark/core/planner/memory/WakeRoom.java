@@ -6,6 +6,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +58,7 @@ public final class WakeRoom {
   /** The nodes that keep any of the room. */
   private final Set<Ledger> keeping = new LinkedHashSet<>();
 
+  private final Set<String> misfits = new LinkedHashSet<>();
   private long planAt;
 
   WakeRoom(PlannerState planner, Function<NodeState, Ledger> ledgers) {
@@ -146,20 +148,27 @@ public final class WakeRoom {
   private boolean planBy(Predicate<Need> reserve) {
     keeping.forEach(node -> node.wakeRoom(0));
     keeping.clear();
-    boolean allFit = true;
+    misfits.clear();
     int afterMisfit = 0;
     for (NavigableSet<Size> ofKind : byKind.values()) {
       for (Size size : ofKind) {
         planAt += MS_PER_COLLECTION;
         Need need = needOf(size);
-        allFit &= isCovered(need) || reserve.test(need);
+        if (!isCovered(need) && !reserve.test(need)) {
+          misfits.add(size.name());
+        }
         if (isCovered(new Need(need.spec(), _ -> size.bytes(), largestPossible(need)))
-            || (!allFit && ++afterMisfit > MAX_AFTER_MISFIT)) {
+            || (!misfits.isEmpty() && ++afterMisfit > MAX_AFTER_MISFIT)) {
           break;
         }
       }
     }
-    return allFit;
+    return misfits.isEmpty();
+  }
+
+  /** The largest few that the last plan had no room for. */
+  public Set<String> misfits() {
+    return Collections.unmodifiableSet(misfits);
   }
 
   /** An engine's own file may be all of a smaller collection. Ours are cut to fit any slot. */

@@ -215,6 +215,22 @@ public record CollectionRuntime(
     }
   }
 
+  /** Whether one that was made afresh from the catalog would do and say the same. */
+  boolean hasNothingToKeep() {
+    return replicas.replicas().isEmpty()
+        && !replicas.isOnAgenda()
+        && unloaded.isAtRest()
+        && compaction.isSurveyed()
+        && !compaction.lacksRoom()
+        && !jobs.hasWork()
+        && jobs.failure() == null
+        && jobs.setback().isEmpty()
+        && jobs.flushes().isSmall()
+        && losses.lost().isEmpty()
+        && gate.problem().isEmpty()
+        && !dropGuard.holdsWrites();
+  }
+
   public void forget(ReplicaState replica) {
     accounts.close(replica);
     barrier.forget(replica);

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
+import dev.tidemark.core.planner.state.IgnoredLineCount;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
@@ -14,14 +15,17 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Every collection's {@link CollectionRuntime}. */
+/** The {@link CollectionRuntime} of every collection that is not {@linkplain Dormancy dormant}. */
 public final class Runtimes {
-  /** Each collection is visited this often with no event, unless there are very many. */
+  /** Each is visited this often with no event, unless there are very many. */
   private static final int TICKS_PER_ROUND = 10;
 
   private static final int MAX_VISITS_PER_TICK = 20;
@@ -33,6 +37,10 @@ public final class Runtimes {
   private final Map<String, CollectionRuntime> byName = new LinkedHashMap<>();
   private final Deque<ReplicaSet> unvisited = new ArrayDeque<>();
 
+  /** Of the dormant collections that have any. */
+  private final Map<String, IgnoredLineCount> ignoredLines = new HashMap<>();
+
+  private final Dormancy dormancy;
   private int ticks;
 
   public Runtimes(PlannerState planner, Ledgers ledgers, Workers workers) {
@@ -40,12 +48,22 @@ public final class Runtimes {
     this.ledgers = ledgers;
     this.workers = workers;
     this.routes = new RouteIds(planner.catalog().term());
+    dormancy = new Dormancy(planner);
     for (CollectionState state : planner.catalog().collections()) {
-      CollectionRuntime runtime = add(state.spec().name());
-      // Writes are admitted from the catalog's charges, before any node has reported.
-      runtime.accounts().book();
-      runtime.replicas().wakeAtNextTick();
+      if (!dormancy.inherits(state)) {
+        resume(state.spec().name());
+      }
     }
+  }
+
+  private CollectionRuntime resume(String name) {
+    CollectionRuntime runtime = add(name);
+    // Writes are admitted from the catalog's charges, before any node has reported.
+    runtime.accounts().book();
+    runtime.replicas().wakeAtNextTick();
+    Optional.ofNullable(ignoredLines.remove(name))
+        .ifPresent(runtime.replicas().ignoredLines()::continueFrom);
+    return runtime;
   }
 
   /** For a collection that the catalog has. */
@@ -57,10 +75,39 @@ public final class Runtimes {
 
   public void remove(CollectionRuntime runtime) {
     byName.remove(runtime.name());
+    dormancy.forget(runtime);
   }
 
+  /** To be called after each pass. */
+  public void passed(CollectionRuntime runtime) {
+    dormancy.passed(runtime);
+  }
+
+  /** Lets go of the runtimes that sleepers no longer need, and shows each to {@code last} first. */
+  public void retire(Consumer<CollectionRuntime> last) {
+    for (CollectionRuntime runtime : dormancy.takeUnneeded()) {
+      last.accept(runtime);
+      byName.remove(runtime.name());
+      runtime.replicas().retire();
+      if (runtime.replicas().ignoredLines().total() > 0) {
+        ignoredLines.put(runtime.name(), runtime.replicas().ignoredLines());
+      }
+    }
+  }
+
+  /** The collections that have no runtime now. */
+  public List<CollectionState> dormant() {
+    return planner.catalog().collections().stream()
+        .filter(state -> !byName.containsKey(state.spec().name()))
+        .toList();
+  }
+
+  /** A dormant collection gets one now. */
   public Optional<CollectionRuntime> find(String name) {
-    return Optional.ofNullable(byName.get(name));
+    CollectionRuntime runtime = byName.get(name);
+    return runtime != null
+        ? Optional.of(runtime)
+        : planner.catalog().collection(name).map(_ -> resume(name));
   }
 
   public CollectionRuntime get(String name) {
@@ -94,6 +141,13 @@ public final class Runtimes {
       unvisited.removeFirst().wakeAtNextTick();
     }
 
+    dormancy.takeInherited().forEach(this::find);
+    // These keep their runtimes, so that status says why they could not wake.
+    ledgers
+        .wakeRoom()
+        .misfits()
+        .forEach(name -> find(name).ifPresent(it -> it.replicas().wakeAtNextTick()));
+    dormancy.takeDueFlushes().forEach(name -> get(name).jobs().flushes().want());
     ledgers.tick();
   }
 }

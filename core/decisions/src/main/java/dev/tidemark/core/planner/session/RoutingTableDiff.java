@@ -52,6 +52,9 @@ final class RoutingTableDiff {
     firstRevision = revision;
     nodes = List.copyOf(planner.catalog().nodes());
     for (CollectionState state : planner.catalog().collections()) {
+      if (state.placement().following().isEmpty()) {
+        continue; // A node that still has entries for a sleeper finds out when it next asks.
+      }
       noted.put(state.spec().name(), state.placedAt());
       inherited.put(
           state.spec().name(),
@@ -63,7 +66,8 @@ final class RoutingTableDiff {
     String name = collection.name();
     long at = collection.isDropped() ? planner.catalog().revision() : collection.state().placedAt();
     Long before = noted.get(name);
-    if (before == null || before != at) {
+    boolean hasEntries = !collection.isDropped() && !collection.placement().following().isEmpty();
+    if (before == null ? hasEntries : before != at) {
       noted.put(name, at);
       var row =
           new Row(name, at, collection.isDropped() ? List.of() : collection.placement().entries());

@@ -39,6 +39,12 @@ public final class IgnoredLineCount {
     return rest;
   }
 
+  /** To be called before any report. */
+  public void continueFrom(IgnoredLineCount earlier) {
+    byShard.putAll(earlier.byShard);
+    before.putAll(earlier.before);
+  }
+
   public long total() {
     return byShard.values().stream().mapToLong(Long::longValue).sum();
   }

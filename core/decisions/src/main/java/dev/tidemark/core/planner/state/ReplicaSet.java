@@ -48,6 +48,7 @@ public final class ReplicaSet {
   private @Nullable Backlog backlog;
 
   private boolean dropped;
+  private boolean retired;
 
   /** While it {@link #isWaking}, the last write that was saved before that. Otherwise -1. */
   private long wakesThrough = -1;
@@ -92,6 +93,7 @@ public final class ReplicaSet {
 
   /** The one way in which the collection's durable state changes. */
   public void record(CatalogRecord.OfCollection record) {
+    Invariant.check(!retired, "a runtime that has gone decides nothing");
     if (record instanceof CatalogRecord.OfTail && !isDraft()) {
       recordOfTail(record);
       return;
@@ -329,6 +331,19 @@ public final class ReplicaSet {
     if (isWaking()) {
       savedAt.replaceAll((_, _) -> now());
     }
+  }
+
+  /** Its collection is dormant from now on, or has another runtime. */
+  public void retire() {
+    retired = true;
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  public boolean isOnAgenda() {
+    return isDue() || awakeAtNextTick;
   }
 
   public boolean isDropped() {

@@ -46,6 +46,23 @@ public record CollectionView(
     boolean crowded,
     long ignoredLines) {
 
+  static CollectionView ofDormant(CollectionState state) {
+    return new CollectionView(
+        state,
+        State.ASLEEP,
+        null,
+        List.of(),
+        List.of(),
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        state.tail().all().charge(),
+        false,
+        0);
+  }
+
   public boolean isDraft() {
     return catalog.draft() != null;
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.status;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.Adviser;
@@ -13,10 +14,12 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.State;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,12 @@ public final class Listings {
   /** Those whose view may be out of date. That of an unsettled one always is, as its waits age. */
   private Set<CollectionRuntime> stale;
 
+  /** Those that were dormant when this planner began, until the lister has them. */
+  private List<CollectionState> inherited;
+
+  /** The last views of those that have become so since the lister's last step, by name. */
+  private Map<String, CollectionView> retired = new HashMap<>();
+
   private List<Asker> askers = new ArrayList<>();
 
   /** The calls that wait for the roll call, or null once it is over. */
@@ -75,6 +84,7 @@ public final class Listings {
     lister = new Adviser(io);
     describer = new AdviserQueue(io);
     stale = new LinkedHashSet<>(runtimes.all());
+    inherited = runtimes.dormant();
     held = planner.nodes().isEmpty() ? null : new ArrayList<>();
   }
 
@@ -82,6 +92,12 @@ public final class Listings {
   public void changed(CollectionRuntime runtime) {
     stale.add(runtime);
     dropped += runtime.replicas().isDropped() ? 1 : 0;
+  }
+
+  /** To be called just before a collection becomes dormant. */
+  public void retiring(CollectionRuntime runtime) {
+    stale.remove(runtime);
+    retired.put(runtime.name(), statuses.view(runtime));
   }
 
   /** Gives {@code outcome} the collection's status as it is now. */
@@ -184,18 +200,26 @@ public final class Listings {
       if (runtime.replicas().isDropped()) {
         gone.add(runtime.state().spec());
         continue;
+      } else if (runtime.replicas().isRetired()) {
+        continue;
       }
       CollectionView view = statuses.view(runtime);
       fresh.add(view);
-      if (view.state() != State.SETTLED) {
+      if (view.state() != State.SETTLED && !view.isQuiet()) {
         stale.add(runtime);
       }
     }
     boolean last = !now.left().hasNext();
     CellView.Totals totals = last ? statuses.totals() : null;
     pass = last ? null : now;
+    List<CollectionState> first = inherited;
+    Collection<CollectionView> dormant = retired.values();
+    inherited = List.of();
+    retired = new HashMap<>();
     lister.ask(
         () -> {
+          first.forEach(state -> views.put(CollectionView.ofDormant(state)));
+          dormant.forEach(views::put);
           gone.forEach(views::remove);
           fresh.forEach(views::put);
           return totals == null ? List.of() : read(now.askers(), totals);
