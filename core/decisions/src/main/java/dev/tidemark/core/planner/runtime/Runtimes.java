@@ -70,6 +70,9 @@ public final class Runtimes {
   public CollectionRuntime add(String name) {
     CollectionRuntime runtime = CollectionRuntime.of(planner, name, ledgers, routes, workers);
     byName.put(name, runtime);
+    if (runtime.state().isAsleep()) {
+      runtime.replicas().wakeAtNextTick(); // No placement brings a new sleeper its first pass.
+    }
     return runtime;
   }
 
