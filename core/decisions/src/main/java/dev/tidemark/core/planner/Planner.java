@@ -239,7 +239,7 @@ public final class Planner {
   /** What no seal waits for is left to a pass at the next tick, which serves many versions. */
   private void advanceCollections() {
     for (ReplicaSet due = nextDue(); due != null; due = nextDue()) {
-      if (!due.isDropped() && !due.isRetired()) {
+      if (due.hasRuntime()) {
         CollectionRuntime runtime = runtimes.get(due.name());
         runtime.advance(statuses::served);
         allocator.advance(runtime);

@@ -6,7 +6,6 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -167,8 +166,8 @@ public final class WakeRoom {
   }
 
   /** The largest few that the last plan had no room for. */
-  public Set<String> misfits() {
-    return Collections.unmodifiableSet(misfits);
+  public List<String> misfits() {
+    return List.copyOf(misfits);
   }
 
   /** An engine's own file may be all of a smaller collection. Ours are cut to fit any slot. */

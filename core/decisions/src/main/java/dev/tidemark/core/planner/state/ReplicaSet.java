@@ -338,8 +338,9 @@ public final class ReplicaSet {
     retired = true;
   }
 
-  public boolean isRetired() {
-    return retired;
+  /** Whether it is still its collection's. Queues may hold one that is not. */
+  public boolean hasRuntime() {
+    return !dropped && !retired;
   }
 
   public boolean isOnAgenda() {

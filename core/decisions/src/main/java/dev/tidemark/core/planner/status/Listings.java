@@ -165,7 +165,14 @@ public final class Listings {
       return false;
     }
     if (pass == null && (!askers.isEmpty() || dropped > MAX_DROPPED)) {
-      planner.agenda().forEach(due -> runtimes.find(due.name()).ifPresent(stale::add));
+      planner
+          .agenda()
+          .forEach(
+              due -> {
+                if (due.hasRuntime()) {
+                  stale.add(runtimes.get(due.name()));
+                }
+              });
       pass = new Pass(askers, stale.iterator());
       askers = new ArrayList<>();
       stale = new LinkedHashSet<>();
@@ -200,7 +207,7 @@ public final class Listings {
       if (runtime.replicas().isDropped()) {
         gone.add(runtime.state().spec());
         continue;
-      } else if (runtime.replicas().isRetired()) {
+      } else if (!runtime.replicas().hasRuntime()) {
         continue;
       }
       CollectionView view = statuses.view(runtime);
