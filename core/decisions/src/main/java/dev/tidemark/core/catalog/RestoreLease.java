@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +33,7 @@ public enum RestoreLease {
 
   /** The ids whose leases may be held. */
   public static Stream<Long> idsIn(CatalogImage image) {
-    return Stream.ofNullable(image.revisions())
+    return Optional.ofNullable(image.revisions()).stream()
         .flatMap(revisions -> revisions.marks().keySet().stream())
         .filter(subject -> subject.startsWith(HELD_ID))
         .map(subject -> Long.parseLong(subject.substring(HELD_ID.length())));

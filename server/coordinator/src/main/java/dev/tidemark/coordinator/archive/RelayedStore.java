@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -79,7 +80,7 @@ final class RelayedStore implements ArchiveStore {
   }
 
   private Stream<Connection> favoured() {
-    return Stream.ofNullable(favourite)
+    return Optional.ofNullable(favourite).stream()
         .filter(it -> System.nanoTime() - it.sinceNanos() < FAVOUR_NANOS)
         .map(Favourite::peer);
   }
