@@ -44,6 +44,7 @@ An own engine's changes are not taken unseen. A seal that its engine refuses cou
 - A collection in memory was refused for ever on two nodes, since a sleeper's whole copy was promised on one of them. Halves on both would have left the room. Plans now leave refused writes their room where they can.
 - A split collection slept and woke several times a second, and never served. The adviser moved its shards apart by zone, onto a node where its own bytes were in no sum. It then no longer fitted there.
 - A sleeper stayed `blocked` for an object that the store had again, since only a node's load clears a loss. A loss now wakes it.
+- A copy that was wanted again while a search still pinned its slices never got its tail. Its assignment had not changed, so none was sent, and the tail waited for one. A move that goes back could do the same.
 - A dropped collection stayed among a node's candidates for sleep.
 
 The Spin model was written after the code, and found nothing new.

@@ -214,6 +214,17 @@ class SleepTest extends Script {
   }
 
   @Test
+  void theRoomOfSleepersAndTheShardsOfALargeWriteMakeWayForEachOther() {
+    cluster(2, 100 * MB);
+    sleeper("twice", 32);
+    sim.call(new Call.Create(Client.spec(SHOP, 16, 1).withResidency(Residency.ON_DEMAND), 0));
+    saved(write(SHOP, IntStream.range(0, 80), MB));
+    collection("kept", 16, 1, 0);
+    new PatientWriter(sim).save("kept", () -> IntStream.range(0, 80), MB);
+    wake(SHOP);
+  }
+
+  @Test
   void aNewLeaderKeepsTheRoomOfASleeperThatDeletesHaveTakenPastIt() {
     cluster(2, 100 * MB);
     collection("kept", 40, 2, MB);

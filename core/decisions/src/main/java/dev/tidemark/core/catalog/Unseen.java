@@ -22,7 +22,8 @@ public record Unseen(long rows, long bytes) {
    * that a compaction stores for it hides another ({@code PatchedCopyTest}).
    */
   static Unseen of(Waiting change, Version before) {
-    if (change instanceof Waiting.Compaction compaction && !change.flushesTail()) {
+    if (change instanceof Waiting.Compaction compaction
+        && (!change.flushesTail() || !compaction.inputs().isEmpty())) {
       List<Piece> inputs =
           compaction.inputs().stream().flatMap(it -> before.piece(it.segment()).stream()).toList();
       return before.hasEdits() && !inputs.stream().allMatch(Piece::isSummary)

@@ -327,7 +327,7 @@ public final class Ledger {
   /** A write found no room here, so the node's collections are to compact whatever they can. */
   void refused() {
     if (!isInDemand()) {
-      refusedBytes = 0;
+
       node.wakeCollections();
     }
     demandUntil = planner.now() + DEMAND_MS;
@@ -340,10 +340,10 @@ public final class Ledger {
     } else {
       refusedDeletes();
     }
-    refusedBytes = Math.max(refusedBytes, bytes);
+    refusedBytes = bytes;
   }
 
-  /** The largest write that was lately refused here, or 0. */
+  /** The last write that was refused here, if that was lately. Moves may have made it smaller. */
   long refusedBytes() {
     return isInDemand() ? refusedBytes : 0;
   }

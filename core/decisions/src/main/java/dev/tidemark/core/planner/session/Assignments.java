@@ -49,8 +49,11 @@ final class Assignments {
                     && runtime.admission().awaitsRoom());
     HeldObjects held = replica.held();
     List<HeldObjects.Stage> stages = held.stages();
+    // A copy that is wanted again may have its slices still, but its tail waits to be told
+    // .
     if (offer == null
         && last != null
+        && (replica.active().isEmpty() || replica.activation().isTold())
         && last.entry() == replica.isEntry()
         && last.spec().equals(state.spec())
         && isSame(last.slices(), held.slices())
