@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,11 +137,26 @@ public final class WakeRoom {
     var before = new LinkedHashMap<Ledger, Long>();
     keeping.forEach(node -> before.put(node, node.wakeRoom()));
     planAt = planner.now() + PLAN_MS;
-    if (!planBy(need -> reserve(need, 0, node -> node.refusedBytes() + 2 * node.step()))
-        && !planBy(need -> reserve(need, 0, Ledger::refusedBytes))
+    if (leftToWriters().noneMatch(left -> planBy(need -> reserve(need, 0, left)))
         && !planBy(this::reserveWhatThereIs)) {
       before.forEach(this::raise);
     }
+  }
+
+  /**
+   * What each node should keep for writers, best first: its refused write with some headroom, that
+   * write alone, or an even share of all refused writes, whose shards can then move.
+   */
+  private Stream<ToLongFunction<Ledger>> leftToWriters() {
+    double share =
+        planner.nodes().stream()
+            .filter(this::counts)
+            .map(ledgers)
+            .mapToLong(Ledger::refusedBytes)
+            .average()
+            .orElse(0);
+    return Stream.of(
+        node -> node.refusedBytes() + 2 * node.step(), Ledger::refusedBytes, _ -> (long) share);
   }
 
   /** Says whether every collection has its room. */
