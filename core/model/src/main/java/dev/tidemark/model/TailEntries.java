@@ -13,9 +13,47 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class TailEntries extends AbstractList<TailEntry> implements RandomAccess {
   public static final TailEntries NONE =
-      new TailEntries(new TailEntry[0], new long[0], new AtomicInteger(), 0, Sums.NONE);
+      new TailEntries(
+          new TailEntry[0], new long[0], new long[0], new AtomicInteger(), 0, Sums.NONE);
+
+  private static final int TOTALS = 3;
+
+  /**
+   * The sums over a run of entries.
+   *
+   * @param charge of their {@link TailEntry#charge}s
+   * @param lineBytes of the lengths of their lines
+   * @param valueRows of their lines that are no deletes
+   */
+  public record Totals(long charge, long lineBytes, long valueRows) {
+    public static final Totals NONE = new Totals(0, 0, 0);
+
+    /** With the lines that an entry has for some shards. */
+    public Totals plus(TailEntry entry, ShardSet shards) {
+      Totals sum = this;
+      for (ShardLines lines : entry.lines()) {
+        if (shards.contains(lines.shard())) {
+          sum = sum.plus(entry, lines);
+        }
+      }
+      return sum;
+    }
+
+    public Totals plus(TailEntry entry, ShardLines lines) {
+      return new Totals(
+          charge + entry.chargeOf(lines),
+          lineBytes + lines.bytes().length,
+          valueRows + lines.rows() - lines.deletes());
+    }
+  }
 
   private final TailEntry[] array;
+
+  /**
+   * For each entry, {@link #TOTALS} sums up to and including it, so that a run's sums read no
+   * entry.
+   */
+  private final long[] totals;
 
   /** The entries' numbers, and the last again. Reading each from its entry is a cache miss. */
   private final long[] changes;
@@ -45,7 +83,9 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     }
   }
 
-  private TailEntries(TailEntry[] array, long[] changes, AtomicInteger taken, int size, Sums sums) {
+  private TailEntries(
+      TailEntry[] array, long[] changes, long[] totals, AtomicInteger taken, int size, Sums sums) {
+    this.totals = totals;
     this.array = array;
     this.changes = changes;
     this.last = size == 0 ? 0 : changes[size - 1];
@@ -73,20 +113,47 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     boolean shares = size < array.length && taken.compareAndSet(size, size + 1);
     TailEntry[] longer = array;
     long[] numbers = changes;
+    long[] running = totals;
     if (!shares) {
       longer = new TailEntry[2 * size + 2];
       System.arraycopy(array, 0, longer, 0, size);
       numbers = Arrays.copyOf(changes, longer.length);
+      running = Arrays.copyOf(totals, TOTALS * longer.length);
     }
     longer[size] = later;
     numbers[size] = later.change();
+    Totals all = totalsOfFirst(size);
+    for (ShardLines lines : later.lines()) {
+      all = all.plus(later, lines);
+    }
+    running[TOTALS * size] = all.charge();
+    running[TOTALS * size + 1] = all.lineBytes();
+    running[TOTALS * size + 2] = all.valueRows();
     return new TailEntries(
-        longer, numbers, shares ? taken : new AtomicInteger(size + 1), size + 1, sums.with(later));
+        longer,
+        numbers,
+        running,
+        shares ? taken : new AtomicInteger(size + 1),
+        size + 1,
+        sums.with(later));
   }
 
   /** Those whose numbers are above {@code after}, and at most {@code through}. */
   public List<TailEntry> between(long after, long through) {
     return after >= through ? List.of() : subList(countThrough(after), countThrough(through));
+  }
+
+  /** The sums over the entries {@link #between} two changes. It reads none of them. */
+  public Totals totalsBetween(long after, long through) {
+    Totals low = totalsOfFirst(countThrough(after));
+    Totals high = totalsOfFirst(countThrough(Math.max(after, through)));
+    return new Totals(
+        high.charge - low.charge, high.lineBytes - low.lineBytes, high.valueRows - low.valueRows);
+  }
+
+  private Totals totalsOfFirst(int count) {
+    int at = TOTALS * (count - 1);
+    return count == 0 ? Totals.NONE : new Totals(totals[at], totals[at + 1], totals[at + 2]);
   }
 
   public List<TailEntry> after(long change) {

@@ -48,6 +48,8 @@ class TailEntriesTest {
       assertThat(entries.between(after, through))
           .isEqualTo(
               all.stream().filter(it -> it.change() > after && it.change() <= through).toList());
+      assertThat(entries.totalsBetween(after, through).charge())
+          .isEqualTo(entries.between(after, through).stream().mapToLong(TailEntry::charge).sum());
     }
   }
 

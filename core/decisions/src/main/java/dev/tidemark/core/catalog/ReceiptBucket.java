@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,7 +22,7 @@ public final class ReceiptBucket {
   static final int NUMBER_BITS = 10;
   static final int COUNT = 1 << NUMBER_BITS;
 
-  /** Each look-up scans the buffer, and each merge rewrites a run. This balances the two. */
+  /** A look-up may scan the buffer, and each merge rewrites a run. This balances the two. */
   private static final int BUFFERED = 256;
 
   /** A buffered receipt's values are its digest, its change and its age. */
@@ -62,6 +63,9 @@ public final class ReceiptBucket {
   private long[] values;
   private int buffered;
 
+  /** A bit for each key in the buffer, so that most look-ups need not scan it. */
+  private final BitSet inBuffer = new BitSet();
+
   ReceiptBucket(int number) {
     this(new Image(number, List.of(), new KeyFilter(0).image(), new long[0], new long[0]));
   }
@@ -73,6 +77,11 @@ public final class ReceiptBucket {
     keys = image.keys().clone();
     values = image.values().clone();
     buffered = keys.length;
+    Arrays.stream(keys).forEach(key -> inBuffer.set(bitOf(key)));
+  }
+
+  private static int bitOf(long key) {
+    return (int) (key >>> NUMBER_BITS) & (8 * BUFFERED - 1);
   }
 
   static int numberOf(long key) {
@@ -89,7 +98,7 @@ public final class ReceiptBucket {
   }
 
   @Nullable Receipt find(long key) {
-    for (int index = buffered - 1; index >= 0; index--) {
+    for (int index = inBuffer.get(bitOf(key)) ? buffered - 1 : -1; index >= 0; index--) {
       if (keys[index] == key) {
         return receiptAt(index);
       }
@@ -113,6 +122,7 @@ public final class ReceiptBucket {
       values = Arrays.copyOf(values, VALUES * keys.length);
     }
     keys[buffered] = receipt.key();
+    inBuffer.set(bitOf(receipt.key()));
     values[VALUES * buffered] = receipt.digest();
     values[VALUES * buffered + 1] = receipt.change();
     values[VALUES * buffered + 2] = age;
@@ -132,6 +142,7 @@ public final class ReceiptBucket {
       }
     }
     buffered = 0;
+    inBuffer.clear();
     renewFilterIfDue();
   }
 

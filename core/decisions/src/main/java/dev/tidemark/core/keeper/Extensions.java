@@ -32,6 +32,9 @@ final class Extensions<S> implements SliceOwner<S> {
 
   private static final int MAX_OPEN = 4;
 
+  /** Searches can have nearly every length built, and the planner need not hear of each. */
+  private static final long REPORT_MS = 1_000;
+
   /**
    * Searches wait no longer for a length that has not come. Those that ask have given up by then.
    */
@@ -66,6 +69,8 @@ final class Extensions<S> implements SliceOwner<S> {
   /** The reach of the longest when it was last reported. */
   private long reported = -1;
 
+  private long reportedAtMs = Long.MIN_VALUE;
+
   Extensions(LocalTail<S> tail, PinnedSnapshot<S> base) {
     this.tail = tail;
     this.base = base;
@@ -97,7 +102,7 @@ final class Extensions<S> implements SliceOwner<S> {
         unbuilt > 0 && held >= before ? unbuilt + charge(before, held) : unbuilt(longest(), held);
     boolean follows = base.purpose != Purpose.SUPERSEDED && held >= tail.served();
     boolean mayWait =
-        unbuilt <= Math.min(MAX_UNBUILT, tail.mostUnbuilt())
+        unbuilt <= mostUnbuilt()
             && !tail.isCounted()
             && tail.hasAmpleRoom()
             && retryAtMs == Long.MIN_VALUE;
@@ -263,7 +268,7 @@ final class Extensions<S> implements SliceOwner<S> {
               }
               return late;
             });
-    return open.size() > 2 || !wanted.isEmpty() || retryAtMs != Long.MIN_VALUE;
+    return isUnreported() || open.size() > 2 || !wanted.isEmpty() || retryAtMs != Long.MIN_VALUE;
   }
 
   /** Forgets every entry past a length. */
@@ -327,14 +332,33 @@ final class Extensions<S> implements SliceOwner<S> {
     return readable >= tail.served() || nowMs < caughtUpAtMs + Timing.LAG_MS;
   }
 
+  private boolean isUnreported() {
+    long reach = longest().reach;
+    return reported != reach
+        && reach > base.version.tail().flushed()
+        && base.purpose != Purpose.SUPERSEDED;
+  }
+
+  /** Whether a report of the longest would correct its charge by too little to hurry. */
+  private boolean reportCanWait(long nowMs) {
+    return longest().awaited
+        && reported >= 0
+        && nowMs < reportedAtMs + REPORT_MS
+        && !tail.isCounted()
+        && 2 * charge(reported, longest().reach) < mostUnbuilt();
+  }
+
+  private long mostUnbuilt() {
+    return Math.min(MAX_UNBUILT, tail.mostUnbuilt());
+  }
+
   /** Describes the longest, unless it has done so before. */
-  void reportTo(List<TailProgress.Built> news) {
+  void reportTo(List<TailProgress.Built> news, long nowMs) {
     PinnedSnapshot<S> longest = longest();
     long flushed = base.version.tail().flushed();
-    if (reported != longest.reach
-        && longest.reach > flushed
-        && base.purpose != Purpose.SUPERSEDED) {
+    if (isUnreported() && !reportCanWait(nowMs)) {
       reported = longest.reach;
+      reportedAtMs = nowMs;
       long bytes = tail.entries.heapBytes(base, flushed, longest.reach);
       for (Piece piece : longest.patched) {
         // The rows of patches need their room again, for the base that has their flush.

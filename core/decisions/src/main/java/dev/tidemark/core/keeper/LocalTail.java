@@ -176,12 +176,12 @@ final class LocalTail<S> {
   }
 
   /** What the planner has yet to hear, if anything. */
-  @Nullable TailProgress progress() {
+  @Nullable TailProgress progress(long nowMs) {
     if (feed == NO_FEED) {
       return null;
     }
     var built = new ArrayList<TailProgress.Built>(0);
-    snapshots.ready().forEach(base -> base.extensions().reportTo(built));
+    snapshots.ready().forEach(base -> base.extensions().reportTo(built, nowMs));
     TailProgress now = progressWith(built);
     if (built.isEmpty() && !isNews(now)) {
       return null;

@@ -96,7 +96,7 @@ final class TailWork {
     mustReport = false;
     var all = new ArrayList<TailProgress>();
     for (LocalTail<?> tail : toReport) {
-      TailProgress progress = tail.progress();
+      TailProgress progress = tail.progress(nowMs);
       if (progress != null) {
         all.add(progress);
       }

@@ -131,7 +131,7 @@ public final class Flushes {
     if (flushed != state.current().tail().flushed()) {
       flushed = state.current().tail().flushed();
       flowingUntil = collection.now() + Timing.STALL_MS;
-      collection.replicas().forEach(replica -> ledgers.of(replica.node()).tailFlushed());
+      noteProgress();
       learnWhatFits();
     }
     if (state.tail().entries().isEmpty()
@@ -148,7 +148,8 @@ public final class Flushes {
       if (!due.isEmpty()) {
         BuildRules rules = compaction.rules();
         long bytes = Math.min(fittingBytes, maxBytes(rules.maxSegmentBytes()));
-        List<TailEntry> entries = TailEntry.firstOf(due, bytes);
+        List<TailEntry> entries =
+            state.tail().all().heapBytes() <= bytes ? due : TailEntry.firstOf(due, bytes);
         jobs.add(
             new Job.Flush(
                 rules, entries, null, mayMerge ? mergeFor(rules, entries, running) : null));
@@ -172,6 +173,10 @@ public final class Flushes {
     long charge =
         footprint.tail().of(collection.allShards()) * entries.size() / tail.entries().size();
     return compaction.mergeFor(rules, last, charge, running).orElse(null);
+  }
+
+  private void noteProgress() {
+    collection.replicas().forEach(replica -> ledgers.of(replica.node()).flushGoesOn());
   }
 
   /** A worker builds all that it is offered before it takes fewer, so the rest is wasted work. */
@@ -340,6 +345,9 @@ public final class Flushes {
 
   void started(Job job) {
     if (job instanceof Job.Flush flush && flush.cut() == null) {
+      if (offered.isEmpty()) {
+        noteProgress();
+      }
       offered = flush.entries();
       wanted = Math.max(wanted, collection.state().tail().length());
       oldestAt = collection.waitingEntries() == 0 ? NONE : collection.now();

@@ -291,8 +291,8 @@ public final class Ledger {
     tailsCrampedUntil = planner.now() + DEMAND_MS;
   }
 
-  /** A flush of one of its tails has come into service. */
-  public void tailFlushed() {
+  /** A flush of one of its tails is being tried for the first time, or has come into service. */
+  public void flushGoesOn() {
     tailsFlowUntil = planner.now() + DEMAND_MS;
   }
 

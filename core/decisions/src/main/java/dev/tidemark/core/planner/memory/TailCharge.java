@@ -11,6 +11,7 @@ import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailEntries.Totals;
 import dev.tidemark.model.TailEntry;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,10 +55,9 @@ public final class TailCharge {
     }
 
     void follow(Tail.Measure newer) {
-      for (TailEntry entry : counted.all().between(measure.through(), newer.through())) {
-        built += entry.chargeOf(shards());
-        unbuilt -= most(entry, shards());
-      }
+      Totals more = totals(measure.through(), newer.through(), shards());
+      built += more.charge();
+      unbuilt -= most(more);
       measure = newer;
     }
 
@@ -124,22 +124,25 @@ public final class TailCharge {
 
   /** The most that one more entry adds for some shards. */
   long added(TailEntry entry, ShardSet shards) {
-    long more = most(entry, shards);
+    long more = most(Totals.NONE.plus(entry, shards));
     return more == 0 || isInDoubt(shards) ? more : withSegment(more);
   }
 
-  private long most(TailEntry entry, ShardSet shards) {
-    long sum = 0;
-    for (ShardLines lines : entry.lines()) {
-      sum += shards.contains(lines.shard()) ? most(entry, lines, spec().fields().size()) : 0;
+  private Totals totals(long after, long through, ShardSet shards) {
+    if (shards.equals(collection.allShards())) {
+      return counted.all().totalsBetween(after, through);
+    }
+    Totals sum = Totals.NONE;
+    for (TailEntry entry : counted.all().between(after, through)) {
+      sum = sum.plus(entry, shards);
     }
     return sum;
   }
 
-  private static long most(TailEntry entry, ShardLines lines, int fields) {
-    return entry.chargeOf(lines)
-        + (long) (TailSizes.MOST_PER_BYTE - TailEntry.CHARGE_PER_BYTE) * lines.bytes().length
-        + (long) MOST_PER_FIELD * fields * (lines.rows() - lines.deletes());
+  private long most(Totals lines) {
+    return lines.charge()
+        + (TailSizes.MOST_PER_BYTE - TailEntry.CHARGE_PER_BYTE) * lines.lineBytes()
+        + MOST_PER_FIELD * lines.valueRows() * spec().fields().size();
   }
 
   private long withSegment(long rows) {
@@ -183,12 +186,9 @@ public final class TailCharge {
       return false;
     }
     Measured last = Objects.requireNonNullElseGet(measured.get(shards), () -> new Measured(shards));
-    long estimated = last.built;
-    long unbuilt = last.unbuilt;
-    for (TailEntry entry : tail.all().between(last.measure.through(), built.reach())) {
-      estimated += entry.chargeOf(shards);
-      unbuilt -= most(entry, shards);
-    }
+    Totals more = totals(last.measure.through(), built.reach(), shards);
+    long estimated = last.built + more.charge();
+    long unbuilt = last.unbuilt - most(more);
     long error = built.bytes() + withSegment(unbuilt) - charge;
     if (estimated == 0
         || built.reach() < last.measure.through()
@@ -219,7 +219,7 @@ public final class TailCharge {
     }
     for (TailEntry entry : tail.entries().subList(known, tail.entries().size())) {
       for (ShardLines lines : entry.lines()) {
-        long more = most(entry, lines, fields);
+        long more = most(Totals.NONE.plus(entry, lines));
         most[lines.shard()] += more;
         for (Measured each : measured.values()) {
           each.unbuilt += each.shards().contains(lines.shard()) ? more : 0;
