@@ -34,7 +34,7 @@ final class PlannerLoop implements AutoCloseable {
    * A turn costs a log entry, and a command and a report for each node, however few writes it has.
    * Turns are kept apart once there are so many a second: see {@link Cadence}.
    */
-  private static final long APPENDS_PER_MS_OF_GAP = 5_000;
+  private static final long APPENDS_PER_MS_OF_GAP = 1_500;
 
   private static final long LONGEST_GAP_MS = 4;
 

@@ -71,6 +71,11 @@ final class ControlLoop implements Executor, AutoCloseable {
     wake();
   }
 
+  /** Like {@link #execute}, for an event that can wait for the next. */
+  void add(Runnable event) {
+    events.add(event);
+  }
+
   /** Like {@link #execute}, for a message that the protocol can do without. */
   void offer(Runnable message) {
     if (events.size() < MAX_QUEUED_MESSAGES) {

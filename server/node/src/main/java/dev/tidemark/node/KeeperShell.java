@@ -282,7 +282,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     }
     try {
       List<OpenObject> open = loader.keepPatched(piece, objects);
-      post(() -> keeper.built(opening, piece));
+      control.add(() -> keeper.built(opening, piece));
       return open;
     } catch (IOException | RuntimeException e) {
       keeper.refund(charge);
