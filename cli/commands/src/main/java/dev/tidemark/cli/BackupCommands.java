@@ -1,6 +1,8 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.coordinator.archive.ArchiveReader;
+import dev.tidemark.coordinator.archive.ArchivedState;
 import dev.tidemark.coordinator.backup.ArchiveRecovery;
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
@@ -9,6 +11,7 @@ import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
+import dev.tidemark.coordinator.backup.StoreSource;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
@@ -51,12 +54,17 @@ abstract class BackupCommands implements Callable<Integer> {
     }
   }
 
-  @Command(name = "restore", description = "Fill a new cluster from a backup or an archive.")
+  @Command(
+      name = "restore",
+      description = "Fill a new cluster, or add one collection, from a backup or an archive.")
   static final class Restore extends BackupCommands {
     @Mixin AssumeStopped assumeStopped;
 
     @ArgGroup(exclusive = false)
     @Nullable CollectionRestore one;
+
+    @ArgGroup(exclusive = false)
+    @Nullable ArchiveOptions archive;
 
     @Override
     void run(RemoteCatalog catalog, ObjectStore objects, BackupLocation backup) throws IOException {
@@ -69,29 +77,50 @@ abstract class BackupCommands implements Callable<Integer> {
       }
     }
 
-    @ArgGroup(exclusive = false)
-    @Nullable ArchiveOptions archive;
-
     @Override
     public Integer call() throws IOException {
       if (archive == null) {
         return super.call();
       }
-      if (location != null || one != null || (store != null && !store.equals(archive.store))) {
+      if (location != null) {
+        throw new ParameterException(spec.commandLine(), "give a backup or --archive, not both");
+      }
+      if (one == null && store != null && !store.equals(archive.store)) {
         throw new ParameterException(
             spec.commandLine(),
-            "--archive restores in place, so give no backup, --collection or other --store");
+            "without --collection, --archive restores in place, so give no other --store");
       }
       try (Wire wire = group.connect();
-          ObjectStore objects = ObjectStore.openExisting(archive.store)) {
+          ObjectStore archived = ObjectStore.openExisting(archive.store)) {
         var catalog = new RemoteCatalog(wire, group.coordinators);
-        ArchiveRecovery.Result result =
-            new ArchiveRecovery(catalog, objects, assumeStopped.given, System::currentTimeMillis)
-                .restore(archive.wanted());
-        result.notes().forEach(output::note);
-        report(result.manifest());
+        if (one == null) {
+          restoreAll(catalog, archived, archive);
+        } else {
+          restoreOne(catalog, archived, archive, one);
+        }
       }
       return 0;
+    }
+
+    private void restoreAll(RemoteCatalog catalog, ObjectStore archived, ArchiveOptions from)
+        throws IOException {
+      ArchiveRecovery.Result result =
+          new ArchiveRecovery(catalog, archived, assumeStopped.given, System::currentTimeMillis)
+              .restore(from.wanted());
+      result.notes().forEach(output::note);
+      report(result.manifest());
+    }
+
+    private void restoreOne(
+        RemoteCatalog catalog, ObjectStore archived, ArchiveOptions from, CollectionRestore which)
+        throws IOException {
+      try (ObjectStore objects = ObjectStore.openExisting(store == null ? from.store : store)) {
+        ArchivedState state = new ArchiveReader(archived.archive()).read(from.wanted());
+        state.notes().forEach(output::note);
+        var recovery =
+            new CollectionRecovery(catalog, objects, new StoreSource(archived), super::copied);
+        which.run(recovery, state.image(), state.timeMs(), output);
+      }
     }
 
     @Override

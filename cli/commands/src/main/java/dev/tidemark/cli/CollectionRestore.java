@@ -54,8 +54,12 @@ final class CollectionRestore {
                 () ->
                     new TidemarkException(
                         ErrorCode.NOT_FOUND,
-                        "%s of %s has no collection %s"
-                            .formatted(recovery.source(), takenAt, collection)));
+                        "%s of %s has no collection %s. %s"
+                            .formatted(
+                                recovery.source(),
+                                takenAt,
+                                collection,
+                                recovery.source().remedy())));
     long begun = System.nanoTime();
     long id = recovery.restore(saved, name);
     var summary =

@@ -3,9 +3,11 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The manual's steps for moving a collection to another cell. */
+/** The manual's steps for restoring a collection, and for moving it to another cell. */
 class CollectionRestoreTest {
   private static final String SHOP = "/v1/collections/shop";
   private static final int ROWS = 4_000;
@@ -84,6 +86,45 @@ class CollectionRestoreTest {
       assertThat(search(inSecond, "\"min_change\": " + back.get("change")).get("total").asInt())
           .isEqualTo(ROWS);
     }
+  }
+
+  @Test
+  void aDroppedShopComesBackFromTheArchiveAsItWasAtAnEarlierTime() {
+    try (LocalCluster cluster =
+        Clusters.named("dropped-shop")
+            .nodes(1)
+            .arguments(Role.COORDINATOR, "--history", "1h")
+            .start()) {
+      var http = new Http(cluster.url());
+      var cli =
+          new Cli(
+              List.of(
+                  "--archive=" + cluster.dir().resolve("store"),
+                  "--collection=shop",
+                  "--coordinators=" + cluster.process("c1").address()));
+      fill(http);
+      awaitArchive(http);
+      Instant whole = Instant.now();
+      cli.ok("restore", "--as=copy");
+      JsonNode lost = ok(http, "POST", SHOP + "/rows", "{\"id\": \"r2\", \"_delete\": true}");
+      ok(http, "DELETE", SHOP, "");
+      awaitArchive(http);
+
+      assertThat(cli.fails("restore")).contains("has no collection shop", "--at");
+      cli.ok("restore", "--at=" + whole);
+      assertIsAsItWas(http);
+      assertThat(
+              http.post(SHOP + "/search", "{\"min_change\": " + lost.get("change") + "}").status())
+          .isEqualTo(409);
+      assertThat(ok(http, "POST", "/v1/collections/copy/search", "{}").get("total").asInt())
+          .isEqualTo(ROWS - 1);
+    }
+  }
+
+  private static void awaitArchive(Http http) {
+    Eventually.holds(
+        () ->
+            assertThat(ok(http, "GET", "/v1/cluster", "").get("archive_lag_ms").asLong()).isZero());
   }
 
   /** Returns the last change, which is in the tail. */

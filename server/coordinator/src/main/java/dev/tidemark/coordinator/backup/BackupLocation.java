@@ -150,6 +150,11 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
   }
 
   @Override
+  public String remedy() {
+    return "Try another backup";
+  }
+
+  @Override
   public String toString() {
     return "the backup";
   }

@@ -42,6 +42,13 @@ public record CollectionRecovery(
 
   /** Returns the collection's new id, once the catalog has it. */
   public long restore(SavedCollection saved, String name) throws IOException {
+    // A collection that is copied from this cluster's own archive may be compacted meanwhile.
+    try (var _ = source instanceof StoreSource ? new Hold(catalog, saved.objects()) : null) {
+      return checkAndCopy(saved, name);
+    }
+  }
+
+  private long checkAndCopy(SavedCollection saved, String name) throws IOException {
     long mark = catalog.image().provenance().store();
     Recovery.requireOwn(catalog, store, new StoreId(catalog.coordinators().group(), mark));
     catalog.upload(new RestoreStep.Check(name, saved), RemoteCatalog.PATIENCE);

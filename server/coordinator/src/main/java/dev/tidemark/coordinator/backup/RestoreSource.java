@@ -28,12 +28,15 @@ public interface RestoreSource {
    */
   void download(StoredObject object, Path target) throws IOException;
 
+  /** What to try if it lacks a collection or a file. */
+  String remedy();
+
   /** Throws if there are any {@code damaged} files, each of which is given by its objects. */
   default void requireUndamaged(List<List<StoredObject>> damaged) throws IOException {
     if (!damaged.isEmpty()) {
       throw new IOException(
-          "%s is damaged: %d of its files, such as %s, are missing or fail their checksums"
-              .formatted(this, damaged.size(), damaged.getFirst().getFirst().file()));
+          "%s is damaged: %d of its files, such as %s, are missing or fail their checksums. %s"
+              .formatted(this, damaged.size(), damaged.getFirst().getFirst().file(), remedy()));
     }
   }
 

@@ -24,6 +24,11 @@ public record StoreSource(ObjectStore store) implements RestoreSource {
   }
 
   @Override
+  public String remedy() {
+    return "Choose another time with --at, within the coordinators' --history, or use a backup";
+  }
+
+  @Override
   public String toString() {
     return "the archived state";
   }

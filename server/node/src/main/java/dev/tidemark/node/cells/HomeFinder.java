@@ -34,6 +34,11 @@ final class HomeFinder {
    * which would go on acknowledging writes that the service never sees (HomeFinderTest).
    */
   private record Heard(Home home, long revision) {
+    /** A name may have moved since. Calls would otherwise fail while its old cell is down. */
+    boolean isVoidUnder(Cells cells) {
+      return revision < cells.homesFrom();
+    }
+
     Home under(Cells cells) {
       return revision == cells.revision() ? home : Home.in(home.cell());
     }
@@ -51,7 +56,7 @@ final class HomeFinder {
 
   @Nullable Home remembered(@Nullable Cells cells, String collection) {
     Heard heard = homes.get(DraftName.owner(collection));
-    return heard == null || cells == null ? null : heard.under(cells);
+    return heard == null || cells == null || heard.isVoidUnder(cells) ? null : heard.under(cells);
   }
 
   /** Takes in the answer to a call that was sent while the list of cells was {@code asked}. */
@@ -65,9 +70,7 @@ final class HomeFinder {
     String collection = DraftName.owner(name);
     forgetAllIfFull();
     Heard known = homes.get(collection);
-    if (known != null
-        && known.revision() >= cells.homesFrom()
-        && cells.find(known.home().cell()).isPresent()) {
+    if (known != null && !known.isVoidUnder(cells) && cells.find(known.home().cell()).isPresent()) {
       return CompletableFuture.completedFuture(known.under(cells));
     }
     if (known != null) {

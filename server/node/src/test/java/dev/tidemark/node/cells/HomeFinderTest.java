@@ -32,4 +32,14 @@ class HomeFinderTest {
     assertThat(homes.find(restored, "shop")).isCompletedWithValue(Home.in("first"));
     assertThat(homes.remembered(restored, "shop")).isEqualTo(Home.in("first"));
   }
+
+  @Test
+  void aHomeFromBeforeNamesMovedIsSoughtAgain() {
+    Cells before = list(1, "old:1");
+    homes.remember(before, "shop", OLD);
+    var after =
+        new Cells(before.self(), 2, before.all(), List.of(), List.of(), 2, before.lineage());
+
+    assertThat(homes.remembered(after, "shop")).isNull();
+  }
 }
