@@ -6,4 +6,4 @@
 
 **Cause.** Parts of a tail were joined under the definition of the oldest, which lacked the field that the newest named.
 
-**Fix.** They are joined under that of the newest (`TailPartsTest`).
+**Fix.** They are joined under that of the newest (`TailPartsTest`). A node could also get such entries before it heard that the base with the field was current, and built them on the old one. It now builds no unserved entry on a base that lacks a field of another (`LocalTailTest`).

@@ -106,7 +106,11 @@ final class Extensions<S> implements SliceOwner<S> {
             && !tail.isCounted()
             && tail.hasAmpleRoom()
             && retryAtMs == Long.MIN_VALUE;
-    if (unbuilt > 0 && follows && canOpen(nowMs) && (!mayWait || tail.takeSpareTime())) {
+    if (unbuilt > 0
+        && follows
+        && canOpen(nowMs)
+        && !tail.mayLackFields(base, held)
+        && (!mayWait || tail.takeSpareTime())) {
       open(held, false, nowMs);
     } else if (unbuilt == 0 || mayWait) {
       // One that is being built in spare time is reported with its rows, which status would else

@@ -235,6 +235,18 @@ final class LocalTail<S> {
     return servedAtLastTick;
   }
 
+  /** Entries that name a new field can come before the news that the base with it is current. */
+  boolean mayLackFields(PinnedSnapshot<S> base, long length) {
+    for (PinnedSnapshot<S> other : snapshots.assigned()) {
+      if (length > served
+          && other.spec.edition() == base.spec.edition()
+          && other.spec.fields().size() > base.spec.fields().size()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isCounted() {
     return counted;
   }

@@ -8,6 +8,8 @@ import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
@@ -74,6 +76,28 @@ class LocalTailTest {
     node.pass(Timing.LAG_MS * 3);
 
     assertThat(node.holding().served()).isEqualTo(LONGER.version());
+  }
+
+  @Test
+  void itBuildsNoNewEntryOnABaseThatLacksAFieldOfNext() {
+    node.opened();
+    Version current = BASE.naming(node.spec.definition());
+    node.spec = node.spec.withField(Field.of("price", FieldType.LONG), null);
+    node.assign(current, Script.version(3, "a").naming(node.spec.definition()));
+    node.decided();
+    var entry = new TailEntry(4, 0, 0, 0, List.of(new ShardLines(0, new byte[10], 1, 0, 0, 0)));
+
+    node.receive(
+        new ToPeer.Command(
+            node.session,
+            node.sequence++,
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            List.of(new TailNews.Entries("shop", 2, 4, List.of(entry), false))));
+
+    assertThat(node.decided()).isEmpty();
   }
 
   private void assign(Version current, Served served) {

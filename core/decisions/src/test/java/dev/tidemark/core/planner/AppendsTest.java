@@ -68,6 +68,16 @@ class AppendsTest {
   }
 
   @Test
+  void aDraftThatFollowsHasEachAcknowledgedWriteWhenItIsRead() {
+    rig.call(new Call.CreateDraft("shop", "shop/next", null, false, true));
+    long before = rig.state("shop/next").counters().seal();
+    rig.call(append(spec(), row(100)));
+
+    rig.call(new Call.Describe("shop/next"));
+    assertThat(rig.state("shop/next").counters().seal()).isGreaterThan(before);
+  }
+
+  @Test
   void patchesAreChargedForTheLargeRowsOfTheTail() {
     appendLargeRows();
     rig.call(append(spec(), new ShardLines(0, new byte[50], 1, 0, 1, 1)));
