@@ -3,9 +3,11 @@ package dev.tidemark.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -47,5 +49,20 @@ class S3StoreTest extends StoreContract {
     assertThat(store.list(null, 5_000).files()).containsExactlyInAnyOrderElementsOf(files);
     store.delete(files);
     assertThat(listAll(1_000)).isEmpty();
+  }
+
+  @Test
+  void aVolumeListsNestedFoldersPastOneRequest() throws IOException {
+    List<String> keys =
+        IntStream.range(0, 1_100)
+            .mapToObj(i -> "objects/%d/0-f%d.0".formatted(i % 110, i))
+            .toList();
+    try (var volume = new BucketVolume("s3://" + BUCKET + "/volume" + OPTIONS)) {
+      for (String key : keys) {
+        volume.put(key, file -> Files.write(file, new byte[1]));
+      }
+
+      assertThat(volume.list("objects/").keySet()).containsExactlyInAnyOrderElementsOf(keys);
+    }
   }
 }
