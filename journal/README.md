@@ -62,6 +62,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [When two cells have one name](two-cells-one-name.md): refuse before a restore, and let the operator choose after one.
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
 - [Backups in a bucket, and restoring one collection](restoring-one-collection.md): numbered manifests in place of a lock, a lease on an id, and a clock for each collection.
+- [The archive](the-archive.md): the log in the store, when a file may go, and how running nodes pass to a restored cluster.
 - [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
 - [Feature levels, and how a change is gated](feature-levels.md): two releases side by side.
 - [Handing the lead over](handing-over.md): a leader that stops or is killed costs no election timeout.

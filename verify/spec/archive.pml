@@ -13,7 +13,7 @@
  * never goes back on its line, and that the one which it would have taken at each break has too.
  *
  * It assumes that old disks name a file that still exists, and that no delete of a stopped group
- * is carried out after the next has started. Time, --history and pruning are left to ArchiveTest.
+ * is carried out after the next has started. ArchiveFaultsTest has time, --history and pruning.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
  */

@@ -154,7 +154,7 @@ final class StoreStamp {
   }
 
   /** The catalog's stamp, which this store must have. */
-  private Call.Stamp held() throws IOException {
+  Call.Stamp held() throws IOException {
     Call.Stamp latest = catalog.call(new Call.Restamp(0, 0));
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       long sought = latest.stamp();

@@ -13,8 +13,8 @@ import java.util.zip.CRC32C;
  */
 final class ArchiveFiles {
   /**
-   * The most that one holds. A part of the log and one of a snapshot must leave room for the
-   * planner's messages in a connection's queue of 32 MiB.
+   * The most that one holds, unless it is a single entry of the log. A part of the log and one of a
+   * snapshot must leave room for the planner's messages in a connection's queue of 32 MiB.
    */
   static final int MAX_BYTES = 12 << 20;
 

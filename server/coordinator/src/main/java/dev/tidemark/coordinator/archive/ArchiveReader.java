@@ -1,9 +1,5 @@
 package dev.tidemark.coordinator.archive;
 
-import dev.tidemark.coordinator.LogEntry;
-import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Batch;
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -11,12 +7,10 @@ import dev.tidemark.store.ArchiveStore;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * store has the files that the state uses.
  */
 public final class ArchiveReader {
-  private static final int READS_AT_ONCE = 16;
 
   /** A running cluster may prune what is being read. */
   private static final int ATTEMPTS = 3;
@@ -43,9 +36,6 @@ public final class ArchiveReader {
       return new Wanted(unixTimeMs, 0, false);
     }
   }
-
-  private record Fetched(
-      LogPart part, List<LogPart.Entry> entries, @Nullable IOException failure) {}
 
   private final ArchiveStore store;
 
@@ -163,7 +153,7 @@ public final class ArchiveReader {
       String unreadable = null;
       for (ArchivedSnapshot snapshot : early.reversed()) {
         try {
-          var replay = new Replay(snapshot, atMs);
+          var replay = new LogReplay(store, snapshot, atMs);
           ArchivedSnapshot newest = early.getLast();
           boolean passesNewest =
               snapshot.generation().equals(newest.generation())
@@ -178,7 +168,7 @@ public final class ArchiveReader {
       return Optional.empty();
     }
 
-    private ArchivedState conclude(Generation generation, Replay replay) throws IOException {
+    private ArchivedState conclude(Generation generation, LogReplay replay) throws IOException {
       var notes = new ArrayList<String>();
       ArchiveIndex later = index.only(each -> each.compareTo(generation) > 0);
       if (damage == null && !replay.reachedTime) {
@@ -193,6 +183,12 @@ public final class ArchiveReader {
                             .formatted(
                                 Instant.ofEpochMilli(replay.timeMs),
                                 Instant.ofEpochMilli(next.timeMs()))));
+      }
+      if (atMs == Wanted.LATEST.atMs()
+          && !index.snapshots().getFirst().generation().sharesHistoryWith(generation)) {
+        notes.add(
+            "A new history began at %s. The one before is still kept, and --at reaches it."
+                .formatted(Instant.ofEpochMilli(generation.historyMs())));
       }
       if (damage != null) {
         notes.add("Later changes are lost, since " + damage + ".");
@@ -224,75 +220,6 @@ public final class ArchiveReader {
         }
       }
       return null;
-    }
-  }
-
-  /** A snapshot, and the log after it up to a time, its end or its first gap. */
-  private final class Replay {
-    final Catalog catalog;
-    long timeMs;
-    boolean reachedTime;
-    @Nullable String damage;
-
-    Replay(ArchivedSnapshot snapshot, long atMs) throws IOException {
-      catalog = new Catalog(snapshot.image(store));
-      timeMs = snapshot.timeMs();
-      var parts =
-          new ArrayList<>(LogPart.beyond(store, snapshot.generation(), snapshot.position()));
-      long end = parts.isEmpty() ? 0 : parts.getLast().to();
-      parts.sort(Comparator.comparingLong(LogPart::from));
-      var failed = new ArrayList<Fetched>();
-      parts.stream()
-          .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::fetch))
-          .takeWhile(next -> !reachedTime && next.part().from() <= catalog.position())
-          .forEachOrdered(
-              next -> {
-                apply(next, atMs);
-                if (next.failure() != null) {
-                  failed.add(next);
-                }
-              });
-      if (!reachedTime && catalog.position() < end) {
-        damage = whyStopped(snapshot.generation(), failed);
-      }
-    }
-
-    private Fetched fetch(LogPart part) {
-      try {
-        return new Fetched(part, part.read(store), null);
-      } catch (IOException e) {
-        return new Fetched(part, List.of(), e); // Another leader's part may have its entries.
-      }
-    }
-
-    private void apply(Fetched next, long atMs) {
-      for (long at = catalog.position() - next.part().from(); at < next.entries().size(); at++) {
-        LogPart.Entry entry = next.entries().get((int) at);
-        if (entry.timeMs() > atMs) {
-          reachedTime = true;
-          return;
-        }
-        if (!(Format.decode(entry.bytes(), LogEntry.class) instanceof LogEntry.Planned(Batch batch))
-            || !catalog.apply(batch, Format.of(entry.bytes()))) {
-          return;
-        }
-        timeMs = Math.max(timeMs, entry.timeMs());
-      }
-    }
-
-    private String whyStopped(Generation generation, List<Fetched> failed) throws IOException {
-      String why =
-          "the log after %s%s is missing"
-              .formatted(ArchiveStore.DATA, generation.at(catalog.position()));
-      for (Fetched each : failed) {
-        if (each.part().to() > catalog.position()) {
-          if (!(each.failure() instanceof DamagedArchiveException bad)) {
-            throw Objects.requireNonNull(each.failure());
-          }
-          why = String.valueOf(bad.getMessage());
-        }
-      }
-      return why;
     }
   }
 }

@@ -23,6 +23,9 @@ public final class UnarchivedLog {
   /** What an entry takes on the heap beside its bytes. */
   private static final int ENTRY_OVERHEAD = 128;
 
+  /** A few seconds of writes share one entry after a slow sync. A larger one needs a snapshot. */
+  private static final long MAX_ENTRY_BYTES = 48 << 20;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** The catalog's numbers after an entry. */
@@ -73,7 +76,7 @@ public final class UnarchivedLog {
       mayFollowALoss |= record instanceof CatalogRecord.NumbersSkipped;
     }
     var held = new Held(new LogPart.Entry(unixTimeMs.getAsLong(), encoded), Point.of(catalog));
-    if (mayFollowALoss || held.bytes() > ArchiveFiles.MAX_BYTES || !catalog.hasHadCollections()) {
+    if (mayFollowALoss || held.bytes() > MAX_ENTRY_BYTES || !catalog.hasHadCollections()) {
       restartAt(catalog);
       return;
     }
@@ -153,7 +156,7 @@ public final class UnarchivedLog {
     long size = 0;
     for (Held held : entries) {
       size += held.bytes();
-      if (size > ArchiveFiles.MAX_BYTES) {
+      if (size > ArchiveFiles.MAX_BYTES && !taken.isEmpty()) {
         break;
       }
       taken.add(held.entry());

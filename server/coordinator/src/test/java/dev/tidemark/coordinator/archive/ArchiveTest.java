@@ -3,12 +3,16 @@ package dev.tidemark.coordinator.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +68,24 @@ class ArchiveTest {
     assertThat(store.writes).isBetween(1_000, 1_050);
     assertThat(store.files).hasSizeLessThan(270);
     assertThat(latestPosition()).isEqualTo(group.catalog.position());
+  }
+
+  @Test
+  void anEntryOrSnapshotLargerThanAFileComesBackWhole() throws IOException {
+    var large = new ArchivingGroup(Duration.ZERO, 64 << 20);
+    large.create("shop");
+    large.second();
+    byte[] lines = new byte[ArchiveFiles.MAX_BYTES + 1_000];
+    new Random(1).nextBytes(lines);
+    large.append("shop", lines);
+    for (int snapshotParts : List.of(1, 3)) {
+      large.second();
+      assertThat(large.store.keys("archive/.*snapshot")).hasSize(snapshotParts);
+      CatalogImage read = new ArchiveReader(large.store).read(ArchiveReader.Wanted.LATEST).image();
+      assertThat(Arrays.mismatch(Format.encode(read), Format.encode(large.catalog.image())))
+          .isNegative();
+      large.nowMs += 10_000;
+    }
   }
 
   @Test

@@ -193,7 +193,10 @@ final class ArchivingGroup {
   }
 
   void append(String name) {
-    byte[] line = ("{\"id\": \"" + nowMs + "\"}\n").getBytes(StandardCharsets.UTF_8);
+    append(name, ("{\"id\": \"" + nowMs + "\"}\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  void append(String name, byte[] line) {
     commit(
         new CatalogRecord.Appended(
             name,

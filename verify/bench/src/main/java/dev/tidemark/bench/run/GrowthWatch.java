@@ -2,6 +2,7 @@ package dev.tidemark.bench.run;
 
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.local.Role;
+import dev.tidemark.store.ArchiveStore;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +51,13 @@ public record GrowthWatch(
       sample(Role.NODE, trends);
       sample(Role.WORKER, trends);
       if (dir != null) {
-        trends.add("store, MiB", ProcessWatch.bytesIn(dir.resolve("store")) / MIB);
+        // The archive has the coordinators' keys, and so grows for as long as their disks do.
+        double archive =
+            ProcessWatch.bytesIn(dir.resolve("store").resolve(ArchiveStore.DATA)) / MIB;
+        trends.add("store, MiB", ProcessWatch.bytesIn(dir.resolve("store")) / MIB - archive);
+        if (outlastsKeys && second >= KEY_SECONDS) {
+          late.add("archive, MiB", archive);
+        }
       }
       if (outlastsKeys && second >= KEY_SECONDS) {
         sample(Role.COORDINATOR, late);

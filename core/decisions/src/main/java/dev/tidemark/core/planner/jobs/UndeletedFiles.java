@@ -9,7 +9,8 @@ import java.util.Queue;
 /**
  * The files that the catalog has stopped using, each of which waits until that is {@linkplain
  * OutputBuffer#isWitnessed witnessed} and archived. A copy of a lone coordinator's directory, or
- * the archive, could otherwise name deleted segments ({@code OldCopyTest}, {@code ArchiveTest}).
+ * the archive, could otherwise name deleted segments ({@code OldCopyTest}, {@code
+ * ArchiveFaultsTest}).
  */
 final class UndeletedFiles {
   /** Bounds the list while the store takes no deletes. A sweep finds the files beyond it. */

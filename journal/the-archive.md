@@ -1,0 +1,58 @@
+# The archive
+
+## The problem
+
+With every coordinator's disk gone, 617 acknowledged writes were lost 30 s after a backup, though the store and the nodes were intact. Tails made that worse, since a small write may now be only in the log for ten minutes. The aim was to lose five seconds at most, with no write waiting for the store.
+
+## The design
+
+The leader writes committed entries to the store once a second. A *generation* is a snapshot and the unbroken log after it, as in Litestream. `Archiver` lists the rules, and `archive.pml` is safe in 125,439 states and fails without each of its eight. The options below were weighed by reasoning, and only the chosen ones were built.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| How is a fork prevented? | Only committed entries are written, in files named by their positions and checksum. Two leaders' files may overlap, and agree where they do. | One numbered file after another, by conditional create. A deposed leader's late write would fence its successor, and a directory store has no such write. |
+| What does a new leader do? | Every member keeps the unarchived entries, and hears how far the archive has come. The new leader goes on from there. | A snapshot at each failover. With large tails the lag would pass five seconds just when a second failure is likeliest. |
+| What about old disks? | That news is only in memory. A group that has restarted has none, and so claims a new generation. | Comparing positions, which old disks use again. Recording progress in the log, which old disks have too. |
+| Who reaches the store? | A worker, or else a node. A slow one is raced by the next. | Giving coordinators the store's keys, which every deployment would have had to change. |
+| When is a file deleted? | Once the archive has the record that released it, and no older kept state can use it. | A queue of releases. It would hold a day of names, and be lost at each failover. |
+| What can older states use? | The files of the oldest kept snapshot, and any file of an upload epoch that was still open then. | Replaying the kept log on the leader, which would hold a second catalog on its heap. |
+| How do running nodes join? | The new coordinators are a new cluster, whose catalog says whom it succeeds. Nodes and workers pass to it in memory. | Giving the new group the old id. An old coordinator that came back would be one of its members. |
+
+The log is not compressed. At 16 MB a second we reckoned that gzip alone would take the 3% of CPU that the archive was allowed.
+
+## What went wrong on the way
+
+- **Whether a generation continues the last one** was first judged by where the present leader's term began. After a start on old disks and a second election, the new log had passed the lost one's end. The lost history was then taken for an ancestor, and pruned at once. `ArchiveFaultsTest` failed for 5 seeds of 200. Remembering restarts in memory still failed for 7 of 600. The catalog now records its last 16 restarts.
+- **"Ten open epochs" is not the whole rule.** A long job, or the restore of one collection, can commit older files. A snapshot now asks the planner for the oldest, and names the folders of running restores.
+- **`--at` a time that had been pruned** gave the last state of the history before. It is now refused.
+- **A generation with no snapshot was deleted at once**, while its first head was still on its way. It now waits its day.
+- The first restore lost the list of nodes, because staging the receipts cut the image as a backup does. No planner could start.
+- The model first promised that a stopped group's late write has its files too. It cannot, since the next leader may have judged before that write arrives. Only what was in the store at the break is promised.
+
+## Figures
+
+`prices` ran with 40 collections, 300 writes and 50 searches a second, on three nodes and a busy machine. Every coordinator was then killed and wiped. Four more writers kept their own record. These are single runs.
+
+| store | lag, median and most | oldest lost write | first write after the command began | numbers used twice |
+| --- | --- | --- | --- | --- |
+| a directory | 0.6 and 1.0 s | 0.82 s | 8.0 s | none |
+| SeaweedFS | 0.6 and 1.1 s | 0.45 s | 8.6 s | none |
+
+The archive wrote 0.98 files a second, and its two threads took 0.2% of the servers' CPU. An idle cluster wrote nothing in 70 s.
+
+## A full store
+
+`Tally` lets deletes go on when the store takes no note, so that a drop can mend a full one. The archive does not. It cannot tell a full store from one that refuses writes for a while, and deleting then would leave the last archived state without its files, just when it is furthest behind. A reserve file was considered, but the backlog can be larger than any reserve.
+
+## Why the history's number replaces nothing
+
+We hoped that one number, claimed in the store, could replace four mechanisms. Each answers a question that it does not.
+
+| mechanism | its question | why the number cannot answer |
+| --- | --- | --- |
+| stamps | Is this the store, or a copy of it? | A copy has the number too, which is how [recorded absences](recorded-absences.md) broke. The archive itself asks for the stamp, to stay out of a copy. |
+| claims | Does another cluster still use this store? | An idle or empty cluster writes no archive, and one of 0.5.0 never does. |
+| `EarlierRestores` | Has this backup been restored before, by a later clock? | Those restores went into other stores. A restore from the archive does do without it. |
+| `Tally` | Is this lone coordinator's directory an old copy? | This one it could answer, since `Provenance.hasLost` is the same test. But the answer gates the start, and the archive's end takes a listing, which can take minutes on a versioned bucket. The tally finds its notes by name. |
+
+It did replace the rule that files from before a forced start are never swept. They now go after a day.
