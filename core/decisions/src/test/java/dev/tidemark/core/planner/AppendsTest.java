@@ -69,11 +69,12 @@ class AppendsTest {
 
   @Test
   void aDraftThatFollowsHasEachAcknowledgedWriteWhenItIsRead() {
-    rig.call(new Call.CreateDraft("shop", "shop/next", null, false, true));
+    var create = new Call.CreateDraft("shop", "shop/next", null, false, true);
+    rig.call(new Call.Guarded<>(create, "draft", rig.log.token()));
     long before = rig.state("shop/next").counters().seal();
     rig.call(append(spec(), row(100)));
 
-    rig.call(new Call.Describe("shop/next"));
+    rig.call(new Call.Status("shop/next"));
     assertThat(rig.state("shop/next").counters().seal()).isGreaterThan(before);
   }
 
