@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Residency;
@@ -265,6 +266,19 @@ class SleepTest extends Script {
     sim.state(SHOP).placement().entries().forEach(node -> sim.node(node).kill());
     failOver();
     assertThat(outcome(search).refusal).isNull();
+  }
+
+  @Test
+  void wakesLeaveANodeThatCannotLoadAndThenAvoidIt() {
+    cluster(3, 100 * MB);
+    sim.nodes.getFirst().hangsOn = _ -> true;
+    for (int n = 0; n < 6; n++) {
+      sim.call(new Call.Create(Client.spec(SHOP + n, 16, 1).withResidency(Residency.ON_DEMAND), 0));
+      saved(write(SHOP + n, IntStream.range(0, 10), MB));
+    }
+    long startMs = sim.clock.nowMs();
+    IntStream.range(0, 6).forEach(n -> wake(SHOP + n));
+    assertThat(sim.clock.nowMs() - startMs).isBetween(Timing.STALL_MS, 2 * Timing.STALL_MS);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * One collection that somebody wants awake. It waits for room while the collection is asleep, and
@@ -155,16 +156,17 @@ final class Wake {
                 && !state.waiting().isEmpty()
                 && state.waiting().getFirst().number() <= through);
     return unfinished
-        && hasLiveCopies()
+        && hasCopiesWhere(it -> it.node().isLive())
         && !collection.isStuck()
         && collection.unloaded().lack() == null;
   }
 
-  boolean hasLiveCopies() {
+  /** Whether every shard has a copy that passes {@code test}. */
+  boolean hasCopiesWhere(Predicate<ReplicaState> test) {
     ReplicaSet replicas = collection.replicas();
     return replicas.isCoveredBy(
         replicas.placement().following().stream()
-            .filter(it -> replicas.of(it).node().isLive())
+            .filter(it -> test.test(replicas.of(it)))
             .toList());
   }
 

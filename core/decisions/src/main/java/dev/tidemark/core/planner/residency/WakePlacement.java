@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * One round of choosing nodes for the wakes that wait, oldest first. Each gets its room on all its
@@ -44,11 +45,14 @@ final class WakePlacement {
   private final Ledgers ledgers;
   private final Sleep sleep;
   private final Victims victims;
+  private final FailedLoaders failed;
 
   /** What older wakes hold on each node, or wait for. */
   private final Map<Ledger, Long> held = new HashMap<>();
 
-  WakePlacement(PlannerState planner, Ledgers ledgers, Sleep sleep, Victims victims) {
+  WakePlacement(
+      PlannerState planner, Ledgers ledgers, Sleep sleep, Victims victims, FailedLoaders failed) {
+    this.failed = failed;
     this.planner = planner;
     this.ledgers = ledgers;
     this.sleep = sleep;
@@ -63,7 +67,8 @@ final class WakePlacement {
   }
 
   /**
-   * With too little capacity it does with fewer copies, and then with nodes that are about to go.
+   * With too little capacity it does with fewer copies, and then with nodes that have failed to
+   * load or are about to go.
    *
    * @param patient whether it would still rather wait than displace a collection of a higher rank
    */
@@ -71,7 +76,8 @@ final class WakePlacement {
     List<Ledger> live = inOrder(need, use);
     List<Ledger> open =
         live.stream().filter(it -> it.node().isOpen() && !it.node().isStopping()).toList();
-    for (List<Ledger> nodes : List.of(open, live)) {
+    List<Ledger> sound = open.stream().filter(it -> !failed.includes(it.node())).toList();
+    for (List<Ledger> nodes : Stream.of(sound, open, live).distinct().toList()) {
       for (int copies = need.copiesOn(nodes); copies > 0; copies--) {
         List<Copy> alone =
             need.place(copies, nodes, node -> node.roomToWake(need.largestSegment()));

@@ -62,6 +62,7 @@ public final class Wakes {
   private final Uses uses;
   private final Victims victims;
   private final Sleep sleep;
+  private final FailedLoaders failed;
 
   /** Oldest first. */
   private final Map<ReplicaSet, Wake> wakes = new LinkedHashMap<>();
@@ -82,6 +83,7 @@ public final class Wakes {
     this.runtimes = runtimes;
     this.ledgers = ledgers;
     uses = new Uses(planner);
+    failed = new FailedLoaders(planner);
     victims = new Victims(planner, uses, wakes::containsKey);
     sleep = new Sleep(planner, runtimes, ledgers, uses, victims);
     ledgers.wakeRoom().plan();
@@ -190,8 +192,11 @@ public final class Wakes {
   }
 
   private boolean fitsSomewhere(Need need) {
-    return !need.place(
-            1, nodesFor(need, NodeState::isLive), node -> node.roomToWake(need.largestSegment()))
+    return fitsOn(need, NodeState::isLive);
+  }
+
+  private boolean fitsOn(Need need, Predicate<NodeState> nodes) {
+    return !need.place(1, nodesFor(need, nodes), node -> node.roomToWake(need.largestSegment()))
         .isEmpty();
   }
 
@@ -237,6 +242,7 @@ public final class Wakes {
       return;
     }
     uses.of(collection.name());
+    failed.note(collection.replicas());
     if (collection.state().waiting().isEmpty() && collection.losses().lost().isEmpty()) {
       wokenFor.remove(collection.name());
     }
@@ -303,20 +309,30 @@ public final class Wakes {
     }
   }
 
-  /** A collection whose nodes are down wakes elsewhere, which is quicker than a repair. */
+  /**
+   * A collection whose nodes are down or cannot load it wakes elsewhere, which is quicker than a
+   * repair.
+   */
   private boolean mend(Wake wake) {
     CollectionRuntime collection = wake.collection;
     boolean placed = !collection.state().isAsleep();
-    if (placed
-        && wake.isAwaited()
-        && !wake.hasLiveCopies()
-        && !awaitsRollCall()
-        && fitsSomewhere(collection.footprint().toWake())) {
+    if (placed && wake.isAwaited() && !awaitsRollCall() && isBetterOffElsewhere(wake)) {
       sleep.putToSleep(collection);
       return true;
     }
     List<CollectionRuntime> drafts = wake.searchedDrafts();
     return !drafts.isEmpty() && makeRoom(wake, drafts) && placed;
+  }
+
+  private boolean isBetterOffElsewhere(Wake wake) {
+    ReplicaSet replicas = wake.collection.replicas();
+    if (!wake.hasCopiesWhere(it -> it.node().isLive())) {
+      return fitsSomewhere(wake.collection.footprint().toWake());
+    }
+    return replicas.isWaking()
+        && !wake.hasCopiesWhere(it -> it.node().isLive() && !FailedLoaders.fails(it))
+        && fitsOn(
+            wake.collection.footprint().toWake(), node -> node.isOpen() && !failed.includes(node));
   }
 
   /** A new planner would otherwise put every copy on the first node to report. */
@@ -330,7 +346,7 @@ public final class Wakes {
       return false;
     }
     roundDue = false;
-    var round = new WakePlacement(planner, ledgers, sleep, victims);
+    var round = new WakePlacement(planner, ledgers, sleep, victims, failed);
     wakes.keySet().forEach(round::hold);
     boolean placed = false;
     int passed = 0;
