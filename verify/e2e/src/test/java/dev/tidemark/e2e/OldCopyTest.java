@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -62,7 +63,9 @@ class OldCopyTest {
   private long lost;
   private long lostVersion;
 
-  @TempDir Path dir;
+  /** After a failure it stays, for the logs. */
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
 
   @BeforeEach
   void start() throws IOException {
@@ -166,7 +169,7 @@ class OldCopyTest {
     kill("coordinator");
     kill("node");
     Trees.delete(dir.resolve("n1"));
-    Files.delete(obstacle);
+    unblockNotes(obstacle);
     startCoordinator("copy");
     startNode();
 
@@ -273,7 +276,20 @@ class OldCopyTest {
     copyWhileItRuns();
     writeThreeMore();
     kill("coordinator");
+    unblockNotes(obstacle);
+  }
+
+  /**
+   * A slow process could still write a note that the dead coordinator had asked for, and the store
+   * would show the loss after all. The node has to stay, so it must first have given a call up.
+   */
+  private void unblockNotes(Path obstacle) throws IOException {
+    kill("worker");
+    if (running.containsKey("node")) {
+      assertThat(new Http(URI.create(url)).get("/v1/collections/shop").status()).isEqualTo(503);
+    }
     Files.delete(obstacle);
+    startWorker();
   }
 
   /**
