@@ -25,6 +25,12 @@ final class Isolation {
   private static final long PERIOD_MS = 1_000;
   private static final int NODES_ASKED = 3;
 
+  /**
+   * Just over the time between a leader's announcements. When a leader falls silent, nodes give it
+   * up at different moments. The first would take itself for cut off if the others still vouched.
+   */
+  private static final long RECENT_MS = 3_000;
+
   private final Wire wire;
   private final CoordinatorLink link;
   private final Directory directory;
@@ -41,7 +47,8 @@ final class Isolation {
 
   Handlers addTo(Handlers handlers) {
     return handlers.serve(
-        HEARS_LEADER, (_, _) -> CompletableFuture.completedFuture(link.isConnected()));
+        HEARS_LEADER,
+        (_, _) -> CompletableFuture.completedFuture(link.hasHeardLeaderWithin(RECENT_MS)));
   }
 
   boolean isIsolated() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,11 @@ class StrangersTest {
     var http = new Http(cluster.url());
     http.put(SHOP, "{\"fields\": {\"n\": \"long\"}}").ok();
     http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok();
+  }
+
+  @AfterEach
+  void wakeAll() {
+    cluster.processes().forEach(LocalProcess::resume);
   }
 
   @AfterAll

@@ -140,6 +140,11 @@ public final class CoordinatorLink implements AutoCloseable {
     return leaderInTouch() != null;
   }
 
+  /** Like {@link #isConnected}, with less patience. */
+  public boolean hasHeardLeaderWithin(long ms) {
+    return isConnected() && wire.nowMs() - leadHeardMs < ms;
+  }
+
   private @Nullable String leaderInTouch() {
     Lead known = lead;
     return known != null
