@@ -1,6 +1,8 @@
 package dev.tidemark.bench.typing;
 
 import dev.tidemark.bench.typing.Shop.Item;
+import dev.tidemark.engine.analysis.Analysis;
+import dev.tidemark.engine.analysis.Plurals;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -37,6 +39,7 @@ record Words(String key, String typed, String meant) {
         .anyMatch(
             word ->
                 (word.startsWith(stem) && stem(word).equals(stem))
+                    || areEnglishForms(word, first)
                     || (first.startsWith(word)
                         && shop.words.contains(first.substring(word.length()))));
   }
@@ -62,11 +65,21 @@ record Words(String key, String typed, String meant) {
         all.size(),
         (at, word) ->
             (word.startsWith(stems.get(at)) && stem(word).equals(stems.get(at)))
+                || areEnglishForms(word, all.get(at))
                 || word.startsWith(all.get(at) + (at + 1 < all.size() ? stems.get(at + 1) : ""))
                 || (at > 0 && word.contains(all.get(at - 1) + stems.get(at))));
   }
 
-  /** Cuts off more than any English ending. */
+  /** Real words have longer endings than made-up ones, and irregular plurals. */
+  private static boolean areEnglishForms(String word, String other) {
+    Analysis english = Analysis.named("english_folded");
+    return word.charAt(0) == other.charAt(0)
+        && (word.equals(Plurals.irregular(other))
+            || (word.regionMatches(0, other, 0, 3)
+                && english.stem(word).equals(english.stem(other))));
+  }
+
+  /** Cuts off more than any English ending that a made-up word can have. */
   private static String stem(String word) {
     return word.replaceFirst("(?<=.)(s|e|ed|ing|i|y)+$", "").replaceFirst("(.)\\1$", "$1");
   }
