@@ -105,7 +105,7 @@ class ArchitectureTest {
 
   @ParameterizedTest(name = "{0} stays inside {1}")
   @CsvSource({
-    "org.apache.lucene, engine bench.engine",
+    "org.apache.lucene, engine bench.engine bench.typing",
     "org.apache.ratis,  coordinator",
     "software.amazon,   store",
     "com.google,        wire",
