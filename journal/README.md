@@ -135,6 +135,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A query loosens by counts that it takes itself](loosening-in-rounds.md): why the summary decides no match, and what that costs.
 - [Graphs without a second copy of the vectors](vectors-once.md) †: our own HNSW layout.
 - [A query at every keystroke of a large catalogue](searching-while-typing.md): matching from the rarest word, and one dictionary for typos.
+- [The keys of a shop's page](keys-of-a-shops-page.md): a scope as dead rows, promoted rows as a level, and groups as pairs.
 - [Broad filters and facets without a visit to each row](broad-filters-and-facets.md): masks, walks in order, and ordinals that segments share.
 - [Sketches from 128 dimensions, and vectors in 8 bits](smaller-vectors.md): what each saves, and how recall is kept in tight clusters.
 

@@ -8,7 +8,7 @@ A shop could not ask for one seller's rows alone, for "in stock, then by relevan
 
 **A scope is more dead rows.** A query loosens by counts of live rows, so the rows outside the scope are shown to it as dead (`ScopedSearch`). Nothing in the census or the rounds changed. For a search that does not loosen, a scope is just more filters. Scores still use the summary of the whole collection, since one for each scope would have to be counted at every search.
 
-**Phrases and excluded words are filters, and not part of the scope.** As a scope, excluding `oak` from twelve tables could leave one, and the search would then bring cables as typos. As filters, they also read the text of only those rows that have passed everything else. Stored positions were not built: the text indexes have used most of the quarter by which they may grow. The price is a phrase of two very common words. With 118,000 candidates among 5 million rows it took 370 ms on a busy machine, where `text` took 42.
+**Phrases and excluded words are filters, and not part of the scope.** As a scope, excluding `oak` from twelve tables could leave one, and the search would then bring cables as typos. As filters, they also read the text of only those rows that have passed everything else. Stored positions were not built: the text indexes have used most of the quarter by which they may grow. The price is a phrase of two very common words. With 118,000 candidates among 5 million rows it took 370 ms on a busy machine, where `text` took 42. Two thirds of a check is the analyzer, and a third is reading the text.
 
 **Promoted rows are a level of their own**, as a hybrid search's near rows are, so parts add up as before. Two promises conflict where only promoted rows have some facet's value. Either choosing that value gives just its count, or promoting a row hides no other match. We kept the second, since a merchandiser's pin must not empty a shopper's results. A cursor among promoted hits holds a place in the list where an id would stand, which needed no new format.
 

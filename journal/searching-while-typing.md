@@ -73,6 +73,19 @@ One run of `tidemark bench typing --searches 150`, before the shared dictionary,
 
 With the dictionary, at 500,000 rows and twelve runnable threads for each core, a typo took 14 ms of CPU. That was not traced. So few indexes probably do not pay for a dictionary.
 
+## A second pass
+
+The machine had 4 to 9 runnable threads for each core, and no quiet one was free. So three of these are shares of a profile, and only the first is a timing.
+
+| change | what it gained alone |
+| --- | --- |
+| A term beyond its first three slots is fetched ahead too. | On `bench engine`'s rows, `text` still cost 1.07 times what it did in 0.5.0, and the profile showed a wait for the term. It now costs 0.90 to 0.93. Those are medians of 150 turns in one JVM, twice. Looking at eight slots, or fetching the term's second line, gained 1 to 5%. |
+| Dead rows are listed once for a version's marks (`DeadRows`). | Two passes over the marks were 13% of the node's samples under "in stock, sorted". It was not timed alone. |
+| In the summary, only a completion that could be the commonest is read. | Planning fell from 18% of the samples of three kinds of query to under 4% of a wider mix, so the two do not quite compare. |
+| Completions are fetched together, and each term is located once. | The guess was that their scan waits for memory. Fetching alone gained nothing that showed, so it is mostly work for each byte. The second half was not timed. |
+
+While a catalogue grows, its 400 new small segments have format 3, and joining their completions is a third of all searching. The slowest keystroke then took 296 to 433 ms in four runs. Searches without growth took as long on that machine, and a collection paused for 89 ms, so the cause is not settled.
+
 ## What is left
 
 Two or three words take about 15 µs in each index, mostly in waits for memory: a slot, a term, the tree, and the first lines of each list. Fewer and larger segments would cut that in proportion. One letter takes about 10 ns for each of 3.6 million matches, all of which are scored. Where only the total and a page are wanted, a bound by length could pass over most. That was not built.

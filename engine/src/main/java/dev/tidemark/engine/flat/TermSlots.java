@@ -71,7 +71,7 @@ final class TermSlots {
     }
   }
 
-  /** A key's offset if it is in one of its first few slots, as most are, and otherwise -1. */
+  /** The offset that is most likely a key's, or -1. Most keys are in their first few slots. */
   int guess(byte[] key) {
     int hash = hashOf(key);
     int first = firstSlot(hash, count);
@@ -81,7 +81,7 @@ final class TermSlots {
       int unmasked = bytes.getInt(start + Integer.BYTES * slot) ^ (hash << offsetBits);
       offset = Math.max(offset, unmasked & (((unmasked >>> offsetBits) - 1) >> 31));
     }
-    return offset - 1;
+    return offset > 0 ? offset - 1 : find(key, _ -> true);
   }
 
   void prefetch(byte[] key, Prefetch batch) {
