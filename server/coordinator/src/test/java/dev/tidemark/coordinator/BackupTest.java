@@ -403,6 +403,28 @@ class BackupTest {
     assertThat(take(shop).catalog().position()).isEqualTo(shop.catalog.position());
   }
 
+  @Test
+  void aGroupThatRestartedOnOlderDisksMayNotReplaceItsBackup() throws IOException {
+    CatalogImage oldDisk = shop.image();
+    shop.seal("busy");
+    take(shop);
+    CatalogImage wholeDisk = shop.image();
+
+    restartOn(oldDisk);
+    shop.seal("quiet");
+    shop.seal("quiet");
+    assertThatThrownBy(() -> take(shop)).hasMessageContaining("would erase");
+
+    restartOn(wholeDisk);
+    take(shop);
+    assertThat(take(shop).catalog().position()).isEqualTo(shop.catalog.position());
+  }
+
+  private void restartOn(CatalogImage disk) {
+    shop.catalog = new Catalog(disk);
+    assertThat(shop.catalog.apply(Breaks.skip(disk, NOON + 1), Catalog.FORMAT)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void objectsThatStartAtOneByteAreBothRestored(boolean headerFirst) throws IOException {

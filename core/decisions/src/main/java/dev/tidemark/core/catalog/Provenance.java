@@ -138,6 +138,7 @@ public record Provenance(
   /** Whether {@code later} has all that {@code earlier} had. Both are images of one cluster. */
   public static boolean continues(CatalogImage later, CatalogImage earlier) {
     return later.position() >= earlier.position()
+        && !later.provenance().hasLost(earlier.position(), earlier.floor())
         && later.provenance().forks().stream()
             .filter(fork -> !earlier.provenance().forks().contains(fork))
             .allMatch(fork -> fork.position() >= earlier.position());
