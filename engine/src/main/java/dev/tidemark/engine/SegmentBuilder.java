@@ -48,6 +48,7 @@ public final class SegmentBuilder {
   private final Scratch scratch;
   private final BuildRules rules;
   private final CollectionSpec spec;
+  private final boolean shortLived;
 
   /** It builds on the heap. */
   public SegmentBuilder(Engine engine, BuildRules rules) {
@@ -56,6 +57,19 @@ public final class SegmentBuilder {
 
   /** What it builds lasts only until {@code scratch} is closed. */
   public SegmentBuilder(Engine engine, BuildRules rules, Scratch scratch) {
+    this(engine, rules, scratch, false);
+  }
+
+  /**
+   * For segments that will be replaced within seconds. Their text indexes are the quick kind that a
+   * seal gets, since too few searches would read a refined one to pay for it.
+   */
+  public static SegmentBuilder ofShortLived(Engine engine, BuildRules rules) {
+    return new SegmentBuilder(engine, rules, Scratch.HEAP, true);
+  }
+
+  private SegmentBuilder(Engine engine, BuildRules rules, Scratch scratch, boolean shortLived) {
+    this.shortLived = shortLived;
     engine.requireFor(rules.spec());
     this.engine = engine;
     this.rules = rules;
@@ -459,6 +473,7 @@ public final class SegmentBuilder {
     }
     Engine.EarlierIndexes earlier =
         merge == null ? Engine.EarlierIndexes.NONE : tables -> merge.indexesLike(early, tables);
-    return engine.mergeIndex(early, values, urgent, earlier, scratch);
+    boolean quick = urgent || (shortLived && early.settings() instanceof IndexSettings.Text);
+    return engine.mergeIndex(early, values, quick, earlier, scratch);
   }
 }

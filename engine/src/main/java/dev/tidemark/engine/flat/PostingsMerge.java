@@ -23,6 +23,9 @@ final class PostingsMerge {
   private static final int BUNDLE_TERMS =
       Math.clamp(Runtime.getRuntime().maxMemory() / 8_192, 1, 1 << 20);
 
+  /** So few indexes pass through the queue sooner than their terms are hashed and sorted. */
+  private static final int FEW_SOURCES = 3;
+
   private final List<Terms> sources = new ArrayList<>();
   private Bundle bundle = new Bundle();
   private final int[] lengths;
@@ -45,7 +48,7 @@ final class PostingsMerge {
   /** {@code newRows} says what each of its rows becomes. Those that are kept keep their order. */
   void add(TextIndex index, int[] newRows) {
     var source = new Source(index, newRows);
-    if (index.size() >= BUNDLE_TERMS) {
+    if (index.size() >= BUNDLE_TERMS || sources.size() < FEW_SOURCES) {
       sources.add(source);
     } else if (bundle.add(source) >= BUNDLE_TERMS) {
       closeBundle();

@@ -192,7 +192,7 @@ final class ChangeBuilder implements AutoCloseable {
         job.inputs().stream().map(piece -> piece.content().rows()).toList(),
         source -> {
           for (ShardSet part : merge.parts()) {
-            new SegmentBuilder(engine, job.rules())
+            SegmentBuilder.ofShortLived(engine, job.rules())
                 .compact(
                     job.mergedIn(part), Piece.cutTo(part, merge.context()), source, built::add);
           }
