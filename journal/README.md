@@ -100,7 +100,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One job replays many deletes by filter](replaying-deletes.md): a publish whose cost grew with their square, and where old revisions go.
 - [A small write is an entry in a tail](the-tail.md): a version as a base and a length, and charging without credit.
 - [When a copy indexes its tail](tail-on-a-copy.md): at once, in spare time, or when a search asks.
-- [Tails on full nodes](tails-on-full-nodes.md): why `prices` collapsed, and who gets the last tenth of a node.
+- [Tails on full nodes](tails-on-full-nodes.md): why `prices` collapsed, and merging a tail into its segments.
 - [`prices` at full size](prices-at-full-size.md): what gives way first on 300 nodes.
 - [The cost of a small write](the-cost-of-a-small-write.md): where the CPU goes, shared wake-ups, and a missed target.
 
