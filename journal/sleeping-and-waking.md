@@ -47,6 +47,6 @@ An own engine's changes are not taken unseen. A seal that its engine refuses cou
 - A copy that was wanted again while a search still pinned its slices never got its tail. Its assignment had not changed, so none was sent, and the tail waited for one. A move that goes back could do the same.
 - A dropped collection stayed among a node's candidates for sleep.
 
-A model that tested real processes found that a wake stayed for 37 s on a node that could not reach the store, beside two empty ones. It now moves at the first stall, and later wakes avoid that node for a minute.
+A model that tested real processes found that a wake stayed for 37 s on a node that could not reach the store, beside two empty ones. It now moves at the first stall, and later wakes avoid that node for a minute. It also found two broken promises. An own engine's wake ended without its seals at any trouble with a load, and answered with no rows while the store was down. And a rebuild could grow an awake collection's largest segment, and so its slot, until it could not wake again.
 
 The Spin model was written after the code, and found nothing new.

@@ -8,11 +8,18 @@ import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Residency;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.State;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -282,6 +289,38 @@ class SleepTest extends Script {
   }
 
   @Test
+  void aRebuildThatGrowsWhileItIsAwakeLeavesItAbleToWake() {
+    cluster(1, 100 * MB);
+    opaqueSleeper();
+    IntStream.range(0, 8)
+        .forEach(
+            _ ->
+                submit(
+                    new Change.Seal(
+                        List.of(new Content(ShardSet.of(0), 0, 0, file(10 * MB), List.of())))));
+    wake(SHOP);
+    submit(new Change.Swap(1, new Index("more", new IndexSettings.Opaque(""), file(8 * MB))));
+    run(5 * SECOND);
+    sleeper("other", 50);
+    wake("other");
+    assertThat(isAsleep(SHOP)).isTrue();
+    wake(SHOP);
+  }
+
+  @Test
+  void anEnginesOwnSealsAreInTheFirstAnswerHoweverLongTheStoreFails() {
+    cluster(2, 100 * MB);
+    opaqueSleeper();
+    long seal =
+        submit(new Change.Seal(List.of(new Content(ShardSet.of(0), 0, 0, file(MB), List.of()))));
+    sim.store.hangs = 1;
+    assertThat(outcome(ask(SHOP)).answer).isNull();
+    sim.store.hangs = 0;
+    run(30 * SECOND);
+    assertThat(outcome(ask(SHOP)).answer.through()).isEqualTo(seal);
+  }
+
+  @Test
   void residencyChangesBothWays() {
     cluster(2, 100 * MB);
     collection(SHOP, 60, 2, MB);
@@ -310,6 +349,27 @@ class SleepTest extends Script {
     served(SHOP, change, 5 * SECOND);
     served(SHOP, steer(new Call.Rollback(SHOP, "before-" + change)).change(), 5 * SECOND);
     settle();
+  }
+
+  private void opaqueSleeper() {
+    var spec = new CollectionSpec(SHOP, 0, 1, 2, List.of(), Map.of());
+    sim.call(
+        new Call.Create(
+            spec.withEngine("own").withSettings("").withResidency(Residency.ON_DEMAND), 0));
+  }
+
+  /** One of a single row, with a declared charge. */
+  private StoredObject file(long charge) {
+    List<Row> rows = sim.client.rows(IntStream.of((int) sim.nextId()), MB, false);
+    sim.history.offered(rows);
+    StoredObject built =
+        sim.engine.seal(sim.call(new Call.Describe(SHOP)), rows).segments().getFirst().rows();
+    return new StoredObject(built.file(), built.offset(), built.length(), 0, null, charge);
+  }
+
+  private long submit(Change change) {
+    sim.store.upload(change);
+    return sim.call(Call.Submit.of(sim.state(SHOP).spec(), List.of(), change, true)).change();
   }
 
   private <R> R steer(Call<R> call) {

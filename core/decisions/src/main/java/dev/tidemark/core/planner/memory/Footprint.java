@@ -406,6 +406,21 @@ public final class Footprint {
     return storedPatches.isEmpty() ? 0 : patchRoom(storedPatches, placed);
   }
 
+  /** The largest segment of a whole copy, once a replacement has entered it. */
+  long largestWith(Waiting replacement) {
+    ShardSet all = collection.allShards();
+    long its =
+        replacement instanceof Waiting.Swap
+            ? largestInput(replacement) + growth(replacement, all)
+            : largest(replacement.added(), all);
+    return Math.max(its, ofNewest(all).largestSegment());
+  }
+
+  /** What a waking copy builds beside the objects that it loads. */
+  long toBuild(ShardSet shards) {
+    return collection.isWaking() ? tail.of(shards) + storedPatchRoom(shards) / PATCHED_COPIES : 0;
+  }
+
   /** What copies that begin with nothing come to, with every saved write. */
   public Need toWake() {
     long largest =

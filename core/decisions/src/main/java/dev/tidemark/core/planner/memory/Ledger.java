@@ -242,7 +242,8 @@ public final class Ledger {
         switch (claim.kind()) {
           // It was charged when it was saved, so it lacks room only if that has since shrunk.
           case KEPT -> line - staying() - own.steady();
-          case PASSING -> line - total.kept() - own.kept();
+          // An on-demand copy leaves half a step to the tombstones of those in memory.
+          case PASSING -> line - total.kept() - (own.kept() == 0 ? 0 : own.kept() + step() / 2);
           case OPTIONAL -> Math.min(spare(), line - total.kept() - evictable());
         };
     long others = claim.kind() == Claim.Kind.OPTIONAL ? total.steady() : staying() + own.steady();

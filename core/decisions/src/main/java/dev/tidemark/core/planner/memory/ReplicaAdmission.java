@@ -135,7 +135,8 @@ public final class ReplicaAdmission {
     long lack = ledger.lack(claim.withLoad(0), replica);
     boolean lasting = lack > 0;
     if (!lasting) {
-      claim = claim.withLoad(loadOf(replica, copy));
+      long toBuild = reservations.footprint().toBuild(copy.shards()) - Footprint.patched(replica);
+      claim = claim.withLoad(loadOf(replica, copy) + Math.max(0, toBuild));
     }
     long bytes = lasting ? lack : ledger.delay(claim, 0);
     if (bytes > 0) {

@@ -207,7 +207,11 @@ public final class Reservations {
       if (objects.isEmpty() && growth == 0) {
         continue;
       }
-      long largest = Footprint.largest(change.added(), shards);
+      // No ledger has the slot of an on-demand collection, which it needs in order to wake.
+      long largest =
+          kind == Claim.Kind.PASSING && collection.state().spec().onDemand()
+              ? footprint.largestWith(change)
+              : Footprint.largest(change.added(), shards);
       long toBuild = unbuilt.bytes(change, shards);
       long load =
           replica.held().bytesToAdd(objects) + toBuild + footprint.tail().rebuilt(change, replica);

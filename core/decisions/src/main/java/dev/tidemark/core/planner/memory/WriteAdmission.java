@@ -216,14 +216,13 @@ public final class WriteAdmission {
 
   /** The same for a replacement that is to become current without a node. */
   public boolean keepsWakeRoomFor(Waiting replacement) {
-    ShardSet all = collection.allShards();
     return !grows(replacement)
         || keepsWakeRoom(
             footprint
                 .toWake()
                 .plus(
                     shards -> footprint.growth(replacement, shards),
-                    Footprint.largest(replacement.added(), all)),
+                    footprint.largestWith(replacement)),
             Intake.TOMBSTONES);
   }
 

@@ -124,6 +124,19 @@ public final class Losses {
         .toList();
   }
 
+  /** Whether an engine refuses the oldest seal that waits, and no later one can be to blame. */
+  public boolean isNextSealRefused() {
+    return collection.state().waiting().stream()
+        .filter(Waiting.Seal.class::isInstance)
+        .limit(1)
+        .anyMatch(
+            seal ->
+                promotion.wasRefusedAlone(seal)
+                    || (collection.backlog().inNext().stream().allMatch(seal::equals)
+                        && hasRefusedObject(seal)
+                        && stallsShard(seal::objectsFor)));
+  }
+
   private boolean isBlocked(Waiting change) {
     return (change.objects().stream().anyMatch(this::isGone) || hasRefusedObject(change))
         && stallsShard(change::objectsFor);

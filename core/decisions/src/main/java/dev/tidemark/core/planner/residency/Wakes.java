@@ -245,6 +245,8 @@ public final class Wakes {
     failed.note(collection.replicas());
     if (collection.state().waiting().isEmpty() && collection.losses().lost().isEmpty()) {
       wokenFor.remove(collection.name());
+    } else if (collection.isStuck()) {
+      noteAttempt(collection);
     }
     if ((wake == null || !wake.hasRunningSearches()) && sleep.hasOutgrownItsNodes(collection)) {
       sleep.putToSleep(collection);
@@ -385,9 +387,13 @@ public final class Wakes {
         planner.now() - PATIENT_MS < wake.firstInLineAt);
   }
 
-  private void place(CollectionRuntime collection, List<Copy> copies) {
+  private void noteAttempt(CollectionRuntime collection) {
     wokenFor.put(
         collection.name(), new Attempt(planner.now(), collection.state().counters().change()));
+  }
+
+  private void place(CollectionRuntime collection, List<Copy> copies) {
+    noteAttempt(collection);
     sleep.place(collection, collection.state().placement().assign(copies));
     relieveNodes();
   }

@@ -132,13 +132,14 @@ public record CollectionRuntime(
   }
 
   /**
-   * An engine's own seals have waited for the wake, which ends without them only if they are stuck.
+   * An engine's own seals have waited for the wake, which ends without them only from one that the
+   * engine refuses. Those may be weeks old, so no failure to load is a reason ({@code SleepTest}).
    */
   private boolean canAnswer() {
     return replicas.isCoveredBy(ReplicaState::isInSync)
         && (!state().spec().opaque()
             || state().current().through() >= replicas.wakesThrough()
-            || isStuck());
+            || losses.isNextSealRefused());
   }
 
   /** Whether a load fails or hangs, or a change lacks room that will not come by itself. */
