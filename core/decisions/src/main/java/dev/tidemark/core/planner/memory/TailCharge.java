@@ -179,7 +179,6 @@ public final class TailCharge {
    * Takes in what a node has built on a slice of current, and says whether the charge has changed.
    */
   public boolean measure(TailProgress.Built built) {
-    Tail tail = collection.state().tail();
     ShardSet shards = built.rows().slice().shards();
     long charge = of(shards);
     if (charge == 0 || !built.rows().slice().isOf(collection.state().current())) {
