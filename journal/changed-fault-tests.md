@@ -728,4 +728,37 @@ A model that wrote none of them compared the existing fault tests, the simulator
 
 ## The judge of `prices`
 
-It called a query wrong if that loosened although ten rows had all its words. Since [FIND-13](bugs/FIND-13.md) a query also loosens when its filters leave none of those, and the judge now allows just that. One run had reported 2 wrong totals, whose details were lost. The same faults with 457,552 answers scanned gave 9, all of this kind. With the mended judge, the same seed and no faults, 407,399 scanned answers had none. Nobody but its author has checked this change.
+It called a query wrong if that loosened although ten rows had all its words. Since [FIND-13](bugs/FIND-13.md) a query also loosens when its filters leave none of those, and the judge now allows just that. One run had reported 2 wrong totals, whose details were lost. The same faults with 457,552 answers scanned gave 9, all of this kind. With the mended judge, the same seed and no faults, 407,399 scanned answers had none.
+
+## A second reading, and the changes after 3095f2cb
+
+A model that wrote none of them read these. It ran no mutant against them.
+
+| change | verdict |
+| --- | --- |
+| The judge of `prices` | Right. It allows only what docs/search.md promises, and still calls a query wrong that loosens although ten rows have its words and one passes. No unit test has the new case. |
+| The mend of `AppendsTest` | As strict. Every write below the bound must pass, and the next must get `LOG_FULL`. |
+| The mend of `AgainstModelTest` | Exact without edits, as before. With edits it is a bound and no equality, so a count that is too high by a few deletes would pass. The dead rows themselves are compared exactly. |
+| The mends of `ReceiptsTest` and `SeedsTest` | As strict. The absent keys fall in the two crowded buckets, which is harder than before. Twice the seeds make up for half the users' keys. |
+| The mend of `TailOutageTest` | As strict. A draft's copy that went uncounted would pass half of the bound. |
+| `ForcedGroupTest`'s expected failure became 20 passing seeds. | Stricter about what nodes serve. It applies the skip itself, so only `OldDiskTest` and `CoordinatorGroupTest` show that a restart orders one. The latter has the old check of numbers, though with its node running. |
+| `InboxTest`'s long reports | As strict: as many are kept, and a seal must pass each. |
+| `CellsTest` and `RegistrarTest`, now that a dropped name can move | They follow the design. A name in use is still refused, and versions must rise across the move. |
+| `RestoreChecksTest`, `S3Test` | As strict. `UpgradeTest` still restores from a directory into a bucket. |
+
+Of the four that were looser and left, three were tightened:
+
+| test | now |
+| --- | --- |
+| Chaos's audit | Visits go on through it again, and no refusal is excused. They still pause in a run with a user's engine, which they can really overload. |
+| `OldCopyTest` | A new case has its first row in the log, as in 0.5.0, and puts nothing back. No worker runs until the copy is made, so no compaction can come between. |
+| `TraceTest` | `StoreOutageTest` cuts every node off from the store, and requires a bulk write to be served or to be retryable. |
+| `CallRulesTest` | Unchanged. The look-ups that it tested are gone by design, and the changelog has the upgrade step. |
+
+That reader also changed the tests in [Finding racy tests](finding-racy-tests.md), and nobody else has checked those. Three allow more than before, since each failed on behaviour that is right:
+
+- `TraceTest`'s slow network lets the upload be longer, but now requires the delay itself to show.
+- The console's new leader may call nodes down for a while if it answers over 1.5 s after the kill. The simulator's `HealthTest` has the exact check.
+- The Python client waits 10 s for `over_quota`, not 2 s. Its timeout of 1 s now holds only for the write that must be given up.
+
+The TypeScript client's test of fences also gives its call 1.5 s in place of 0.4 s, with the same checks.
