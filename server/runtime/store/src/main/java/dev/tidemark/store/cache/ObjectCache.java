@@ -7,6 +7,7 @@ import dev.tidemark.store.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,9 @@ public final class ObjectCache {
   private static final long NOT_KEPT = Long.MIN_VALUE;
   private static final long LEFTOVER = Long.MAX_VALUE;
 
+  /** Each takes about 400 bytes of the heap, and an inode. */
+  private static final int MAX_IDLE = 100_000;
+
   /** One object's line in the books. */
   static final class Entry {
     final CachedFile file;
@@ -66,6 +70,9 @@ public final class ObjectCache {
   private final SequencedSet<Entry> idle = new LinkedHashSet<>();
 
   private long idleBytes;
+
+  /** No idle object's time is up before this. Sleepers' files are many, and are kept for long. */
+  private long nextExpiryMs = NOT_KEPT;
 
   /** Uses {@code store} without owning it. */
   public ObjectCache(Path dir, ObjectStore store) throws IOException {
@@ -170,11 +177,34 @@ public final class ObjectCache {
 
   /** Evicts the objects whose time is up. Its owner calls it about once a second. */
   public void evictExpired() {
-    List<Entry> expired;
-    synchronized (this) {
-      expired = idle.stream().filter(this::isExpired).toList();
+    expired().forEach(entry -> evictIf(entry, this::isExpired));
+  }
+
+  /** The oldest of those that were kept expire early if there are too many. */
+  private synchronized List<Entry> expired() {
+    if (idle.size() > MAX_IDLE) {
+      idle.stream()
+          .limit(idle.size() - MAX_IDLE * 9 / 10)
+          .filter(entry -> entry.keptUntilMs != LEFTOVER)
+          .forEach(this::expire);
     }
-    expired.forEach(entry -> evictIf(entry, this::isExpired));
+    long now = clockMs.getAsLong();
+    var expired = new ArrayList<Entry>();
+    if (now >= nextExpiryMs) {
+      nextExpiryMs = Long.MAX_VALUE;
+      for (Entry entry : idle) {
+        nextExpiryMs = Math.min(nextExpiryMs, entry.keptUntilMs);
+        if (entry.keptUntilMs <= now) {
+          expired.add(entry);
+        }
+      }
+    }
+    return expired;
+  }
+
+  private void expire(Entry entry) {
+    entry.keptUntilMs = NOT_KEPT;
+    nextExpiryMs = NOT_KEPT;
   }
 
   /** Evicts what an earlier run left and this one has not used. */
@@ -182,7 +212,7 @@ public final class ObjectCache {
     synchronized (this) {
       entries.values().stream()
           .filter(entry -> entry.keptUntilMs == LEFTOVER)
-          .forEach(entry -> entry.keptUntilMs = NOT_KEPT);
+          .forEach(this::expire);
     }
     evictExpired();
   }
@@ -202,6 +232,7 @@ public final class ObjectCache {
       idle.add(entry);
       idleBytes += entry.keptBytes;
       if (!useless.test(entry)) {
+        nextExpiryMs = Math.min(nextExpiryMs, entry.keptUntilMs);
         return;
       }
     }
