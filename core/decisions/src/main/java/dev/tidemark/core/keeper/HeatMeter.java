@@ -1,5 +1,6 @@
 package dev.tidemark.core.keeper;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.core.protocol.FromPeer;
 import java.util.Collection;
 import java.util.Map;
@@ -13,6 +14,9 @@ final class HeatMeter {
   private final int cores;
   private long takenAtMs;
 
+/** Of all collections in this period. Adding up thousands for each report took a fifth of a node. */
+final AtomicLong spentMicros = new AtomicLong();
+
   HeatMeter(int cores, long nowMs) {
     this.cores = cores;
     this.takenAtMs = nowMs;
@@ -21,10 +25,11 @@ final class HeatMeter {
   @Nullable Map<String, Long> takeIfDue(
       Collection<? extends LocalCollection<?>> collections, long nowMs) {
     long elapsedMs = nowMs - takenAtMs;
-    if (elapsedMs < PERIOD_MS / 4 || (elapsedMs < PERIOD_MS && !isHotAlready(collections))) {
+    if (elapsedMs < PERIOD_MS / 4 || (elapsedMs < PERIOD_MS && !isHotAlready())) {
       return null;
     }
-    var heat = new TreeMap<String, Long>();
+    spentMicros.set(0);
+var heat = new TreeMap<String, Long>();
     for (LocalCollection<?> local : collections) {
       long perSecond = local.spentMicros.getAndSet(0) * 1_000 / elapsedMs;
       if (perSecond > 0) {
@@ -36,11 +41,6 @@ final class HeatMeter {
   }
 
   /** Once searches have used enough to make the whole period hot, its end is not waited for. */
-  private boolean isHotAlready(Collection<? extends LocalCollection<?>> collections) {
-    long micros = 0;
-    for (LocalCollection<?> local : collections) {
-      micros += local.spentMicros.get();
-    }
-    return micros > FromPeer.Report.HOT_SHARE * cores * PERIOD_MS * 1_000;
+  private boolean isHotAlready() { return spentMicros.get() > FromPeer.Report.HOT_SHARE * cores * PERIOD_MS * 1_000;
   }
 }

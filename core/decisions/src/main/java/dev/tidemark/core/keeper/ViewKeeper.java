@@ -105,7 +105,7 @@ public final class ViewKeeper<S> {
   private final Set<Lease.Id> awaitedLeases = new HashSet<>();
   private final ResidentLedger ledger;
   private final Conversation conversation;
-  private final HeatMeter heat;
+  final HeatMeter heat;
   private final UsageMeter usage = new UsageMeter();
   private final Directory directory = new Directory();
   private final Map<String, LocalCollection<S>> collections = new TreeMap<>();

@@ -111,7 +111,7 @@ public final class TenantsRun {
   private TenantsResult run() {
     load();
     emptyDisks();
-    progress.accept("waking the active tenth");
+    progress.accept("waking the active tenth, after " + figures);
     each(
         tenants.active(),
         SWEEPERS,
@@ -195,8 +195,8 @@ public final class TenantsRun {
             Tenant tenant = random.nextBoolean() ? busy(random) : sleeper(random);
             return () -> calls.write(name + ", save", tenant, due);
           });
-      body.accept(offered);
-    }
+      body.accept(offered); }
+calls.times().entrySet().stream().filter(each -> each.getKey().startsWith(name)).forEach(each -> progress.accept(TenantsResult.line(each.getKey(), each.getValue())));
   }
 
   /** The ranks move on by one each second. */

@@ -67,9 +67,9 @@ public record CollectionView(
     return catalog.draft() != null;
   }
 
-  /** Whether it is on no node, and has nothing under way or wrong. Only a listing reads those. */
+  /** Whether it is asleep on no node, and has nothing wrong. Only a listing reads those. */
   boolean isQuiet() {
-    return !isDraft() && copies.isEmpty() && waits.isEmpty() && problems.isEmpty();
+    return !isDraft() && state == State.ASLEEP && copies.isEmpty() && problems.isEmpty();
   }
 
   /** The charge of current and the tail on its copies that are up. */
