@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.Batch;
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
@@ -87,7 +86,7 @@ final class PlannerTerm {
             advisers.think(question, answered::add);
           }
         };
-    leader = new Planner(new Catalog(around.committed()), settings, io, around.nowMs());
+    leader = new Planner(around.committed(), settings, io, around.nowMs());
     around.peers().forEach(leader::connected);
     around.opening().ifPresent(call -> call(new Inbox.Called<>(call, new CompletableFuture<>())));
   }

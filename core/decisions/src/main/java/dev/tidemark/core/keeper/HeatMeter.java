@@ -1,10 +1,10 @@
 package dev.tidemark.core.keeper;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.core.protocol.FromPeer;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the CPU time that each collection's searches have spent into a report's heat. */
@@ -14,8 +14,10 @@ final class HeatMeter {
   private final int cores;
   private long takenAtMs;
 
-/** Of all collections in this period. Adding up thousands for each report took a fifth of a node. */
-final AtomicLong spentMicros = new AtomicLong();
+  /**
+   * Of all collections in this period. Adding up thousands for each report took a fifth of a node.
+   */
+  final AtomicLong spentMicros = new AtomicLong();
 
   HeatMeter(int cores, long nowMs) {
     this.cores = cores;
@@ -29,7 +31,7 @@ final AtomicLong spentMicros = new AtomicLong();
       return null;
     }
     spentMicros.set(0);
-var heat = new TreeMap<String, Long>();
+    var heat = new TreeMap<String, Long>();
     for (LocalCollection<?> local : collections) {
       long perSecond = local.spentMicros.getAndSet(0) * 1_000 / elapsedMs;
       if (perSecond > 0) {
@@ -41,6 +43,7 @@ var heat = new TreeMap<String, Long>();
   }
 
   /** Once searches have used enough to make the whole period hot, its end is not waited for. */
-  private boolean isHotAlready() { return spentMicros.get() > FromPeer.Report.HOT_SHARE * cores * PERIOD_MS * 1_000;
+  private boolean isHotAlready() {
+    return spentMicros.get() > FromPeer.Report.HOT_SHARE * cores * PERIOD_MS * 1_000;
   }
 }

@@ -228,7 +228,7 @@ public final class PinnedSnapshot<S> {
   public void spent(long micros) {
     owner.collection().keeper.usage().spent(spec(), micros);
     owner.collection().spentMicros.addAndGet(micros);
-owner.collection().keeper.heat.spentMicros.addAndGet(micros);
+    owner.collection().keeper.heat.spentMicros.addAndGet(micros);
     owner.collection().usualMicros.updateAndGet(usual -> usual + (micros - usual) / 16);
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.output.OutputBuffer;
@@ -84,13 +85,16 @@ public final class Planner {
   private long tickedAt;
 
   public Planner(Catalog committed, PlannerSettings settings, Io io, long nowMs) {
+    this(committed.image(), settings, io, nowMs);
+  }
+
+  public Planner(CatalogImage committed, PlannerSettings settings, Io io, long nowMs) {
     shellTime = nowMs;
-    state =
-        new PlannerState(
-            new Catalog(committed.image()), settings, new OutputBuffer(io, committed), io);
+    var catalog = new Catalog(committed);
+    state = new PlannerState(catalog, settings, new OutputBuffer(io, catalog), io);
     state.record(new CatalogRecord.TermStarted());
     state.record(new CatalogRecord.VersionsSkipped());
-    Breaks.age(committed).ifPresent(state::record);
+    Breaks.age(catalog).ifPresent(state::record);
     Upgrades.begin(state, committed.position() == 0);
     var ledgers = new Ledgers(state);
     var workers = new Workers(state);

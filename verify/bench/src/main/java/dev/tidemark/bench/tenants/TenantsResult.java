@@ -25,7 +25,7 @@ public record TenantsResult(
 
   public String text() {
     var text = new StringBuilder("seed " + plan.seed() + "\n");
-times.forEach((label, all) -> text.append(line(label, all)).append('\n'));
+    times.forEach((label, all) -> text.append(line(label, all)).append('\n'));
     figures.forEach((name, value) -> text.append("%s: %.1f%n".formatted(name, value)));
     guards.forEach(
         each ->
@@ -41,5 +41,8 @@ times.forEach((label, all) -> text.append(line(label, all)).append('\n'));
     return text.toString();
   }
 
-static String line(String label, Distribution all) { return "%s: %d, p50 %.1f p99 %.1f max %.0f ms".formatted(label, all.count(), all.p50Ms(), all.p99Ms(), all.maxMs()); }
+  static String line(String label, Distribution all) {
+    return "%s: %d, p50 %.1f p99 %.1f max %.0f ms"
+        .formatted(label, all.count(), all.p50Ms(), all.p99Ms(), all.maxMs());
+  }
 }

@@ -195,8 +195,11 @@ public final class TenantsRun {
             Tenant tenant = random.nextBoolean() ? busy(random) : sleeper(random);
             return () -> calls.write(name + ", save", tenant, due);
           });
-      body.accept(offered); }
-calls.times().entrySet().stream().filter(each -> each.getKey().startsWith(name)).forEach(each -> progress.accept(TenantsResult.line(each.getKey(), each.getValue())));
+      body.accept(offered);
+    }
+    calls.times().entrySet().stream()
+        .filter(each -> each.getKey().startsWith(name))
+        .forEach(each -> progress.accept(TenantsResult.line(each.getKey(), each.getValue())));
   }
 
   /** The ranks move on by one each second. */

@@ -6,7 +6,9 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WakeRoom {
   private static final long PLAN_MS = 500;
+  private static final int SORTED_PER_TICK = 1_000;
 
   /** Plans are this much further apart for each collection that the last one had to look at. */
   private static final long MS_PER_COLLECTION = 10;
@@ -45,7 +48,11 @@ public final class WakeRoom {
   /** Among collections of one kind, whole copies of the largest leave room for any other. */
   private record Kind(@Nullable String engine, int copies) {}
 
-  private record Size(String name, Kind kind, long bytes) {}
+  private record Size(String name, Kind kind, long bytes) {
+    static Size of(CollectionSpec spec, long bytes) {
+      return new Size(spec.name(), new Kind(spec.engine(), spec.copies()), bytes);
+    }
+  }
 
   private static final Comparator<Size> LARGEST_FIRST =
       Comparator.comparingLong(Size::bytes).reversed().thenComparing(Size::name);
@@ -54,6 +61,11 @@ public final class WakeRoom {
   private final Function<NodeState, Ledger> ledgers;
   private final Map<String, Size> sizes = new HashMap<>();
   private final Map<Kind, NavigableSet<Size>> byKind = new LinkedHashMap<>();
+
+  /** Those that are in neither yet, and for each kind one that is, and is no smaller than they. */
+  private final Deque<Size> unsorted = new ArrayDeque<>();
+
+  private final Map<Kind, Size> standIns = new HashMap<>();
 
   /** The nodes that keep any of the room. */
   private final Set<Ledger> keeping = new LinkedHashSet<>();
@@ -64,10 +76,54 @@ public final class WakeRoom {
   WakeRoom(PlannerState planner, Function<NodeState, Ledger> ledgers) {
     this.planner = planner;
     this.ledgers = ledgers;
+    long small = segmentCap();
     for (CollectionState state : planner.catalog().collections()) {
       if (state.spec().onDemand()) {
-        note(state.spec(), Footprint.saved(state, state.spec().allShards()));
+        inherit(state, small);
       }
+    }
+  }
+
+  /**
+   * Sorting 100,000 sizes was a third of a new planner's start, so small ones wait for the ticks.
+   */
+  private void inherit(CollectionState state, long small) {
+    CollectionSpec spec = state.spec();
+    boolean plain = state.waiting().isEmpty() && state.tail().entries().isEmpty();
+    Size size =
+        Size.of(
+            spec,
+            plain ? state.current().all().charge() : Footprint.saved(state, spec.allShards()));
+    if (size.bytes() > small || sizes.size() < SORTED_PER_TICK) {
+      add(size);
+      return;
+    }
+    Size larger = standIns.get(size.kind());
+    if (larger != null && larger.bytes() >= size.bytes()) {
+      unsorted.add(size);
+    } else {
+      standIns.put(size.kind(), size);
+      add(size);
+    }
+  }
+
+  /** The catalog has each one's size now, unless a pass has given a better one. */
+  private void sort(int count) {
+    for (int left = count; left > 0 && !unsorted.isEmpty(); left--) {
+      planner
+          .catalog()
+          .collection(unsorted.remove().name())
+          .filter(state -> state.spec().onDemand() && !sizes.containsKey(state.spec().name()))
+          .ifPresent(
+              state ->
+                  add(Size.of(state.spec(), Footprint.saved(state, state.spec().allShards()))));
+    }
+  }
+
+  private void add(Size size) {
+    if (size.bytes() > 0) {
+      sizes.put(size.name(), size);
+      byKind.computeIfAbsent(size.kind(), _ -> new TreeSet<>(LARGEST_FIRST)).add(size);
     }
   }
 
@@ -101,6 +157,9 @@ public final class WakeRoom {
 
   /** For a collection that is dropped, or no longer on demand. */
   public void forget(String name) {
+    if (!unsorted.isEmpty() && standIns.containsValue(sizes.get(name))) {
+      sort(unsorted.size());
+    }
     Size old = sizes.remove(name);
     if (old != null) {
       Objects.requireNonNull(byKind.get(old.kind())).remove(old);
@@ -109,20 +168,18 @@ public final class WakeRoom {
 
   /** Says whether it has grown. */
   private boolean note(CollectionSpec spec, long bytes) {
-    var size = new Size(spec.name(), new Kind(spec.engine(), spec.copies()), bytes);
+    Size size = Size.of(spec, bytes);
     Size old = sizes.get(spec.name());
     if (size.equals(old)) {
       return false;
     }
     forget(spec.name());
-    if (bytes > 0) {
-      sizes.put(spec.name(), size);
-      byKind.computeIfAbsent(size.kind(), _ -> new TreeSet<>(LARGEST_FIRST)).add(size);
-    }
+    add(size);
     return bytes > (old == null || !old.kind().equals(size.kind()) ? 0 : old.bytes());
   }
 
   void tick() {
+    sort(SORTED_PER_TICK);
     if (planner.now() >= planAt) {
       plan();
     }
