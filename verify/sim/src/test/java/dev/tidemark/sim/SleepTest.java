@@ -74,6 +74,17 @@ class SleepTest extends Script {
     until(600 * SECOND, "its flush", () -> sim.state(SHOP).tail().entries().isEmpty());
   }
 
+  /** Among thousands of collections, the planner's round takes over a minute. */
+  @Test
+  void aSleepersSmallWriteBecomesCurrentWithoutWaitingForTheRound() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 40);
+    for (int id = 0; id < 5; id++) {
+      long change = small(SHOP, id);
+      until(300, "it to be current", () -> sim.state(SHOP).served().through() >= change);
+    }
+  }
+
   @Test
   void fiveTimesTheMemoryTakesTurnsAndNoSearchIsRefused() {
     cluster(2, 100 * MB);

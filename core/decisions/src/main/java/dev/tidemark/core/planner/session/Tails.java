@@ -62,6 +62,9 @@ public final class Tails {
 
   /** An entry has just been saved. */
   public void appended(CollectionRuntime runtime) {
+    if (runtime.state().isAsleep()) {
+      runtime.replicas().wakeAtNextTick(); // Only a pass puts a sleeper's entries in service.
+    }
     long change = runtime.state().counters().change();
     planner
         .output()
