@@ -8,7 +8,6 @@ import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Index;
@@ -19,7 +18,6 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.State;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -275,6 +273,18 @@ class SleepTest extends Script {
   }
 
   @Test
+  void deletesMakeASleeperFitASmallerBudgetForWhichItMustFirstBeSplit() {
+    cluster(1, 2 * GB);
+    sleeper(SHOP, 0);
+    saved(write(SHOP, IntStream.range(0, 600), MB / 10));
+    run(5 * SECOND);
+    sim.nodes.getFirst().restartWith(40 * MB);
+    run(10 * SECOND);
+    saved(sim.client.write(SHOP, sim.client.rows(IntStream.range(0, 300), Row.BYTES, true)));
+    until(30 * SECOND, "a wake", () -> outcome(ask(SHOP)).answer != null);
+  }
+
+  @Test
   void aWakeOutlastsTheLossOfItsNodesAndOfTheLeader() {
     cluster(4, 100 * MB);
     sleeper(SHOP, 20);
@@ -310,7 +320,17 @@ class SleepTest extends Script {
                     new Change.Seal(
                         List.of(new Content(ShardSet.of(0), 0, 0, file(10 * MB), List.of())))));
     wake(SHOP);
-    submit(new Change.Swap(1, new Index("more", new IndexSettings.Opaque(""), file(8 * MB))));
+    StoredObject index =
+        sim.engine
+            .rebuild(
+                sim.call(new Call.Describe(SHOP)),
+                current(SHOP).pieces().getFirst().segment(),
+                Client.TEXT)
+            .index()
+            .object();
+    submit(
+        new Change.Swap(
+            1, new Index(Client.TEXT, new IndexSettings.Opaque(""), charged(index, 8 * MB))));
     run(5 * SECOND);
     sleeper("other", 50);
     wake("other");
@@ -363,7 +383,7 @@ class SleepTest extends Script {
   }
 
   private void opaqueSleeper() {
-    var spec = new CollectionSpec(SHOP, 0, 1, 2, List.of(), Map.of());
+    var spec = Client.spec(SHOP, 1, 2).withIndex(Client.TEXT, new IndexSettings.Opaque(""));
     sim.call(
         new Call.Create(
             spec.withEngine("own").withSettings("").withResidency(Residency.ON_DEMAND), 0));
@@ -375,6 +395,10 @@ class SleepTest extends Script {
     sim.history.offered(rows);
     StoredObject built =
         sim.engine.seal(sim.call(new Call.Describe(SHOP)), rows).segments().getFirst().rows();
+    return charged(built, charge);
+  }
+
+  private static StoredObject charged(StoredObject built, long charge) {
     return new StoredObject(built.file(), built.offset(), built.length(), 0, null, charge);
   }
 

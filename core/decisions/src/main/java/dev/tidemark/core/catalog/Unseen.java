@@ -26,11 +26,14 @@ public record Unseen(long rows, long bytes) {
         && (!change.flushesTail() || !compaction.inputs().isEmpty())) {
       List<Piece> inputs =
           compaction.inputs().stream().flatMap(it -> before.piece(it.segment()).stream()).toList();
+      // A split may have kept dead rows, so a collection that lacks room is then rewritten again.
+      var split = new Unseen(Math.max(0, change.pieces().size() - Math.max(1, inputs.size())), 0);
       return before.hasEdits() && !inputs.stream().allMatch(Piece::isSummary)
           ? new Unseen(
-              Math.max(0, edits(inputs) - edits(change.pieces())),
-              Math.max(0, of(change.pieces()).bytes - of(inputs).bytes))
-          : NONE;
+                  Math.max(0, edits(inputs) - edits(change.pieces())),
+                  Math.max(0, of(change.pieces()).bytes - of(inputs).bytes))
+              .plus(split)
+          : split;
     }
     boolean copied = change instanceof Waiting.Seal seal && seal.transfer() != null;
     return before.pieces().isEmpty() && !copied ? NONE : of(change.pieces());

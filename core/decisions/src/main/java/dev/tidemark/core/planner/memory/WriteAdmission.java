@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner.memory;
 
+import dev.tidemark.core.catalog.ChangeRules;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -214,16 +216,38 @@ public final class WriteAdmission {
             Intake.ROWS);
   }
 
-  /** The same for a replacement that is to become current without a node. */
+  /**
+   * The same for a replacement that is to become current without a node. One that keeps its index
+   * settings grows only by the overhead of a split, which may have to come before dead rows can go.
+   * So it waits only if it would cost the collection its last copy ({@code SleepTest}).
+   */
   public boolean keepsWakeRoomFor(Waiting replacement) {
-    return !grows(replacement)
-        || keepsWakeRoom(
-            footprint
-                .toWake()
-                .plus(
-                    shards -> footprint.growth(replacement, shards),
-                    footprint.largestWith(replacement)),
-            Intake.TOMBSTONES);
+    if (!grows(replacement)) {
+      return true;
+    }
+    Need before = footprint.toWake();
+    Need after =
+        before.plus(
+            shards -> footprint.growth(replacement, shards), footprint.largestWith(replacement));
+    WakeRoom room = ledgers.wakeRoom();
+    return keepsWakeRoom(after, Intake.TOMBSTONES)
+        || (isOwnSplit(replacement)
+            && (room.hasRoomForOneCopy(after) || !room.hasRoomForOneCopy(before)));
+  }
+
+  private boolean isOwnSplit(Waiting change) {
+    CollectionState state = collection.state();
+    return state.isOwn(change)
+        && change instanceof Waiting.Compaction compaction
+        && change.added().stream()
+            .map(Segment::content)
+            .allMatch(
+                output ->
+                    !output.isSummary()
+                        && output.indexes().stream()
+                            .allMatch(
+                                index ->
+                                    ChangeRules.keepsSettings(state, compaction.inputs(), index)));
   }
 
   /** Whether a replacement takes more than it frees. The rows of patches have room of their own. */
