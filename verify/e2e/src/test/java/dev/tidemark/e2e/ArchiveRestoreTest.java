@@ -52,6 +52,8 @@ class ArchiveRestoreTest {
 
       loseDisks(cluster);
       cluster.process("w1").restart(); // It joins the empty cluster, and marks the store for it.
+      loseDisks(cluster);
+      cluster.process("n2").restart();
       cli.ok("restore", "--at=" + earlier);
       awaitRows(cluster, "in a segment", "in the tail");
       assertThat(write(http, "last")).isGreaterThan(next);

@@ -124,7 +124,7 @@ public final class ArchiveReader {
     throw new TidemarkException(
         ErrorCode.CONFLICT,
         "name one of the clusters that have an archive in this store with --of-cluster: "
-            + choices.stream()
+            + all.stream()
                 .map(cluster -> describe(index, cluster))
                 .collect(Collectors.joining(", ")));
   }

@@ -18,6 +18,7 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -72,10 +73,7 @@ public final class ArchiveRecovery {
             image, state.timeMs(), state.cluster(), store.tenancy().addresses(state.cluster()));
     var succession = new Succession(catalog, own.group(), store, assumeStopped);
     List<Long> marked = store.tenancy().marked();
-    // Another cluster shares its files only by a restore, and that would have taken its mark.
-    var old = new TreeSet<>(marked.contains(state.cluster()) ? List.of() : marked);
-    old.add(state.cluster());
-    old.remove(own.group());
+    Set<Long> old = replaced(state.cluster(), marked, own);
     succession.requireStopped(old);
     var place = new FirstCellsPlace(catalog, own.group(), base, manifest, List.of(), assumeStopped);
     place.require(live);
@@ -93,6 +91,23 @@ public final class ArchiveRecovery {
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),
         new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
     return new Result(manifest, notes);
+  }
+
+  /**
+   * The archive's cluster, and any that has run at these addresses since, which some nodes may have
+   * joined. If a restore has taken its mark, every marked cluster may share its files.
+   */
+  private Set<Long> replaced(long archived, List<Long> marked, Coordinators own)
+      throws IOException {
+    var old = new TreeSet<>(List.of(archived));
+    for (long cluster : marked) {
+      if (!marked.contains(archived)
+          || !Collections.disjoint(store.tenancy().addresses(cluster), own.addresses())) {
+        old.add(cluster);
+      }
+    }
+    old.remove(own.group());
+    return old;
   }
 
   private long baseAbove(CatalogImage live, CatalogImage archived, long used) {
