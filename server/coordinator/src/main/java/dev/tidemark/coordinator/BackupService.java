@@ -158,7 +158,9 @@ final class BackupService {
                 CellDirectory.namesOf(restored),
                 request.source().assumeStopped()));
       }
-      commit(request.backup(), base);
+      if (!request.source().onlyReserves()) {
+        commit(request.backup(), base);
+      }
     }
   }
 

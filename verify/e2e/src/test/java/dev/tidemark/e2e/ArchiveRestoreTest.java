@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import dev.tidemark.local.Trees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +23,7 @@ class ArchiveRestoreTest {
   private static final String SHOP = "/v1/collections/shop";
 
   @Test
-  void runningNodesServeTheLatestStateAndThenAnEarlierOne() {
+  void runningNodesServeTheLatestStateAndThenAnEarlierOne() throws IOException {
     try (LocalCluster cluster =
         Clusters.named("archive-restore")
             .nodes(2)
@@ -43,7 +47,14 @@ class ArchiveRestoreTest {
       assertThat(cli.fails("restore")).contains("a restore needs a new one");
 
       loseDisks(cluster);
+      Path copy = Files.createDirectory(cluster.dir().resolve("copy"));
+      for (String folder : List.of("archive", "histories", "stores", "addresses")) {
+        Trees.copy(cluster.dir().resolve("store").resolve(folder), copy.resolve(folder));
+      }
+      awaitStrangers(http);
       assertThat(cli.fails("restore", "--at=2020-01-01T00:00:00Z")).contains("goes back only to");
+      assertThat(new Cli(List.of("--archive=" + copy, cli.flags().getLast())).fails("restore"))
+          .contains("a copy of the store");
       assertThat(cli.ok("restore")).contains("Restored 1 collection");
       awaitRows(cluster, "in a segment", "in the tail", "later");
       long next = write(http, "after the restore");
@@ -69,6 +80,10 @@ class ArchiveRestoreTest {
     cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
     cluster.processes(Role.COORDINATOR).forEach(LocalProcess::start);
     cluster.processes(Role.COORDINATOR).forEach(LocalProcess::awaitReady);
+  }
+
+  private static void awaitStrangers(Http http) {
+    Eventually.holds(() -> assertThat(http.get(SHOP).body()).contains("another cluster"));
   }
 
   private static long write(Http http, String id) {

@@ -5,6 +5,7 @@ import dev.tidemark.coordinator.archive.ArchivedState;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Provenance;
@@ -62,12 +63,11 @@ public final class ArchiveRecovery {
     Coordinators own = catalog.coordinators();
     ArchivedState state = reader.read(wanted);
     var notes = new ArrayList<>(state.notes());
+    requireStoreInUse(new StoreId(own.group(), live.provenance().store()), notes);
     CatalogImage image = withFilesInStore(state.image(), wanted.upToDamage(), notes);
     long base =
         baseAbove(live, image, Math.max(Restore.base(state.timeMs()), reader.highestBase()));
-    if (live.provenance().store() != 0) {
-      Recovery.requireOwn(catalog, store, new StoreId(own.group(), live.provenance().store()));
-    }
+
     var manifest =
         new Manifest(
             image, state.timeMs(), state.cluster(), store.tenancy().addresses(state.cluster()));
@@ -78,6 +78,13 @@ public final class ArchiveRecovery {
     var place = new FirstCellsPlace(catalog, own.group(), base, manifest, List.of(), assumeStopped);
     place.require(live);
 
+    if (!CellDirectory.idOf(live).isFirst()) {
+      // The first cell may refuse, and the old coordinators must then still be usable.
+      catalog.restore(
+          image.with(Provenance.ofRestore(manifest.id())),
+          base,
+          new LiveCatalog.Source(manifest.coordinators(), assumeStopped, true));
+    }
     takeStore(own, old, succession, image.provenance().store());
     // A cluster that was only assumed to be stopped could delete files until now.
     var _ = withFilesInStore(image, false, notes);
@@ -110,7 +117,32 @@ public final class ArchiveRecovery {
     return old;
   }
 
+  /** A copy of the store has an archive too, whose old state running nodes would follow. */
+  private void requireStoreInUse(StoreId id, List<String> notes) throws IOException {
+    if (id.mark() != 0) {
+      Recovery.requireOwn(catalog, store, id);
+      return;
+    }
+    try {
+      if (!store.tenancy().probe(catalog::findsNotesOf)) {
+        throw new IOException(
+            "that is a copy of the store: the running nodes and workers use another place");
+      }
+    } catch (TidemarkException e) {
+      notes.add(
+          "Nothing confirmed that this is the store that the nodes use: " + e.getMessage() + ".");
+    }
+  }
+
   private long baseAbove(CatalogImage live, CatalogImage archived, long used) {
+    String cell = CellDirectory.idOf(archived).name();
+    if (!cell.equals(CellDirectory.idOf(live).name())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "that is the archive of cell "
+              + cell
+              + ". Give the new coordinators its --cell and --join");
+    }
     long base = Restore.base(unixTimeMs.getAsLong());
     Optional<String> obstacle =
         base <= used

@@ -17,8 +17,13 @@ public interface LiveCatalog {
    * The cluster that a backup was taken of.
    *
    * @param assumeStopped whether the operator vouches that whatever is replaced takes no calls
+   * @param onlyReserves whether to stop once the first cell has given this cluster that one's place
    */
-  record Source(Coordinators coordinators, boolean assumeStopped) {}
+  record Source(Coordinators coordinators, boolean assumeStopped, boolean onlyReserves) {
+    public Source(Coordinators coordinators, boolean assumeStopped) {
+      this(coordinators, assumeStopped, false);
+    }
+  }
 
   /** Its own. Their group is the number under which the cluster claims a store. */
   Coordinators coordinators();

@@ -42,7 +42,10 @@ final class MemoryArchive implements ArchiveStore {
             .filter(head -> head.key().startsWith(INDEX))
             .ifPresent(
                 head ->
-                    firstSnapshots.merge(head.generation().historyMs(), head.timeMs(), Math::min));
+                    firstSnapshots.merge(
+                        head.generation().historyMs(),
+                        isOvertaken(head) ? Long.MAX_VALUE : head.timeMs(),
+                        Math::min));
         byte[] old = files.put(put.key(), put.bytes());
         assertThat(old == null || Arrays.equals(old, put.bytes()))
             .as("%s keeps its bytes", put.key())
@@ -52,6 +55,13 @@ final class MemoryArchive implements ArchiveStore {
     }
     writes++;
     return ArchiveRequest.Reply.DONE;
+  }
+
+  /** No leader counted on a head that arrives after a later claim, or kept its files. */
+  private boolean isOvertaken(ArchivedSnapshot head) {
+    return keys(INDEX).stream()
+        .flatMap(key -> Generation.of(key).stream())
+        .anyMatch(each -> each.compareTo(head.generation()) > 0);
   }
 
   List<String> keys(String pattern) {

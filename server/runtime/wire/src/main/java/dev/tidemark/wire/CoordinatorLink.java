@@ -330,6 +330,11 @@ public final class CoordinatorLink implements AutoCloseable {
                   review();
                 })
             .serve(GroupNotes.EXCHANGE, (_, asked) -> exchangeNotes(asked))
+            .serveAnyCluster(
+                GroupNotes.EXIST,
+                (_, group) ->
+                    exchangeNotes(new GroupNotes(group, List.of()))
+                        .thenApply(found -> !found.notes().isEmpty()))
             .receive(
                 CoordinatorProtocol.TO_PEER, (from, message) -> received(address, from, message))
             .receive(CoordinatorProtocol.CELLS, (_, heard) -> learn(heard))

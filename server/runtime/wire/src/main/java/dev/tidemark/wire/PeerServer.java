@@ -197,17 +197,20 @@ public final class PeerServer {
         .thenApply(GroupNotes::notes);
   }
 
-  /** Whether most of the nodes and workers that can read their store find notes of that group. */
+  /**
+   * Whether most of the nodes and workers that can read their store find notes of that group.
+   * Coordinators that have lost their disks have none, and ask those of the old cluster.
+   */
   public CompletableFuture<Boolean> mostFindNotesOf(long group) {
-    var asked = new GroupNotes(group, List.of());
+    List<Connection> own = keepersOfNotes.stream().filter(seats::isSeated).toList();
     List<CompletableFuture<Integer>> votes =
-        keepersOfNotes.stream()
-            .filter(seats::isSeated)
-            .map(
-                peer ->
-                    peer.call(GroupNotes.EXCHANGE, asked, NOTES_TIMEOUT_MS)
-                        .handle((found, _) -> found == null ? 0 : found.notes().isEmpty() ? -1 : 1))
-            .toList();
+        (own.isEmpty() ? strangers() : own)
+            .stream()
+                .map(
+                    peer ->
+                        peer.call(GroupNotes.EXIST, group, NOTES_TIMEOUT_MS)
+                            .handle((found, _) -> found == null ? 0 : found ? 1 : -1))
+                .toList();
     return CompletableFuture.allOf(votes.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ -> {
@@ -217,6 +220,10 @@ public final class PeerServer {
               }
               return votes.stream().mapToInt(CompletableFuture::join).sum() > 0;
             });
+  }
+
+  private synchronized List<Connection> strangers() {
+    return links.keySet().stream().filter(link -> !link.isOwnCluster()).toList();
   }
 
   /** Tells present and future peers of the service's cells. */
