@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
@@ -282,6 +283,27 @@ class SleepTest extends Script {
     run(10 * SECOND);
     saved(sim.client.write(SHOP, sim.client.rows(IntStream.range(0, 300), Row.BYTES, true)));
     until(30 * SECOND, "a wake", () -> outcome(ask(SHOP)).answer != null);
+  }
+
+  @Test
+  void aSmallWriteToASleeperIsNotRefusedByItsWorstCase() {
+    cluster(2, 4 * MB);
+    sleeper(SHOP, 0);
+    saved(write(SHOP, IntStream.of(1), 120_000));
+    wake(SHOP);
+  }
+
+  @Test
+  @KnownBug(id = "MEM-27", fails = "which the nodes lack")
+  void aSleeperThatNoLongerFitsCanBeReplacedByADraftThatDoes() {
+    cluster(1, 100 * MB);
+    sleeper(SHOP, 60);
+    sim.nodes.getFirst().restartWith(40 * MB);
+    steer(new Call.CreateDraft(SHOP, "shop/new", null, false, false));
+    saved(write("shop/new", IntStream.range(0, 5), MB));
+    run(10 * SECOND);
+    steer(new Call.Publish(SHOP, "shop/new", null, 0.0, false, true));
+    wake(SHOP);
   }
 
   @Test

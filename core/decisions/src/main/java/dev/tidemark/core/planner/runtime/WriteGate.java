@@ -102,7 +102,8 @@ public final class WriteGate {
       return true;
     }
     List<Content> most = tail.asSegment(entry).stream().toList();
-    if (most.isEmpty() || (onlyDeletes && room.lack(most, Intake.ROWS) != null)) {
+    if (most.isEmpty()
+        || ((onlyDeletes || collection.maySleep()) && room.lack(most, Intake.ROWS) != null)) {
       return false;
     }
     admit(List.of(key), most, onlyDeletes ? Intake.DELETES : Intake.ROWS);
