@@ -66,6 +66,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
 - [Feature levels, and how a change is gated](feature-levels.md): two releases side by side.
 - [Handing the lead over](handing-over.md): a leader that stops or is killed costs no election timeout.
+- [A new leader's first second](a-new-leaders-first-second.md): why writes fell behind after an election, turn by turn.
 - [A leader that gives way](giving-way.md): to a member with a quicker disk or better links.
 - [Restarting everything under load](rolling-restart.md): draining a node, and which nodes may stop together.
 

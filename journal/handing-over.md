@@ -51,6 +51,6 @@ A rehearsed heir still loads 580 classes as it takes over, most of them lambdas 
 | `prices`, 1,500 a second | 1.4 s | 0.77 s | |
 | `prices`, 5,000 a second | 3.4 s | 2.5 s | 14.5 s |
 
-None of the misses is traced. In the last, no planner started until the pause had ended, and 2,318 searches went unanswered. The member that had been killed 20 s before may still have been replaying its log. That run also had 48,992 attempts refused as `overloaded`. The planner's queue takes 4,096 writes, which is fewer than wait for it after one second.
+These are from before [a new leader's turns were shortened](a-new-leaders-first-second.md). In the last, no planner started until the pause had ended, and 2,318 searches went unanswered. The member that had been killed 20 s before may still have been replaying its log. That run also had 48,992 attempts refused as `overloaded`. The planner's queue took 4,096 writes, which is fewer than wait for it after one second.
 
 At light load on a machine with a load average of 100 to 230, stops cost 0.32 to 1.08 s, kills 0.42 to 0.71 s, and pauses 1.3 to 1.9 s.

@@ -41,3 +41,5 @@ tidemark bench prices --writes 1500 --warmup 50 --seconds 245 --set searches.col
 The 31 processes restarted in 133 s, with one step for each zone. Of the run's 735,139 searches, 8,037 or 1.1% went unanswered, and the slowest save took 5.4 s. A second with such losses came 17 s after the first zone was told to stop. We believe that eight JVMs which compile at once took the cores of the nodes that were left, since each node counts the shared machine's cores as its own. The host also took up to 23% of the CPU. Neither is traced.
 
 **Two of 947,477 checked answers had a wrong `total`.** We did not keep which, and do not know whether the cluster or the checker is at fault.
+
+On [six nodes with few rows](a-new-leaders-first-second.md#figures), with the same skew and rate of writes and 750 searches a second, no search failed and none of 138,262 answers was wrong in the 103 s after such a restart began. That fits the belief, since only two JVMs then start at once. The run was ended before its report, so we did not see the restart finish.
