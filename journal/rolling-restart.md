@@ -42,4 +42,4 @@ The 31 processes restarted in 133 s, with one step for each zone. Of the run's 7
 
 **Two of 947,477 checked answers had a wrong `total`.** We did not keep which, and do not know whether the cluster or the checker is at fault.
 
-On [six nodes with few rows](a-new-leaders-first-second.md#figures), with the same skew and rate of writes and 750 searches a second, no search failed and none of 138,262 answers was wrong in the 103 s after such a restart began. That fits the belief, since only two JVMs then start at once. The run was ended before its report, so we did not see the restart finish.
+On [six nodes with few rows](a-new-leaders-first-second.md#figures), with the same skew and rate of writes and 750 searches a second, no search failed and none of 138,262 answers was wrong in a run of 105 s that began with such a restart. That fits the belief, since only two JVMs then start at once. The run was ended before its report, so we did not see the restart finish.
