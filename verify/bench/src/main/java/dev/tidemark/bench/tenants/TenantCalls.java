@@ -6,6 +6,7 @@ import dev.tidemark.bench.report.Guard;
 import dev.tidemark.bench.report.Stopwatch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Wait;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,18 @@ final class TenantCalls {
       stopwatch.finished("", label, due);
     } catch (TidemarkException e) {
       stopwatch.neverFinished("", label, due);
-      failures.add("%s, %s: %s".formatted(label, tenant.name, e.getMessage()));
+      failures.add("%s, %s: %s %s".formatted(label, tenant.name, e.getMessage(), waitsOf(tenant)));
+    }
+  }
+
+  private List<String> waitsOf(Tenant tenant) {
+    try {
+      return client.admin().status(tenant.name).waits().stream()
+          .limit(2)
+          .map(Wait::message)
+          .toList();
+    } catch (TidemarkException e) {
+      return List.of("no status: " + e.getMessage());
     }
   }
 
