@@ -276,6 +276,10 @@ public final class Wakes {
 
   public void tick() {
     sleep.tick();
+    // A step that no event calls for is otherwise left to the round, which can take a minute.
+    wakes.values().stream()
+        .filter(Wake::isAwaited)
+        .forEach(wake -> wake.collection.replicas().wakeAtNextTick());
     roundDue = !wakes.isEmpty();
   }
 
