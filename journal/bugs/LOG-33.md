@@ -19,4 +19,6 @@ The skip now raises the catalog's term too. A group may have changed leaders in 
 
 **Tests.** `OldDiskTest` restarts one, two and three members. `ForcedGroupTest` has 20 seeds with a paused node and lost terms, and `CoordinatorGroupTest` has real processes.
 
+**A second fix.** If the nodes had restarted too, nothing showed the loss. The catalog kept an old stamp, so workers refused the store as a copy, for good. Now the archive is a witness as well: a group that restarted from before its end logs the full break (`ArchiveTest.itTellsAGroupThatHasStartedOnOlderDisksAndNoOther`).
+
 **Cost.** Numbers have 15 digits once a group has restarted as a whole. A rolling restart changes nothing. If all of one cell among several restarts, its nodes serve nothing until another cell answers.

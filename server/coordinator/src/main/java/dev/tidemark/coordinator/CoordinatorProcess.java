@@ -383,6 +383,13 @@ public final class CoordinatorProcess implements AutoCloseable {
     public CatalogImage committed() {
       return replica.image();
     }
+
+    @Override
+    public void foundOldDisks() {
+      if (!roster.isAlone()) { // A lone coordinator's tally has decided whether it goes on.
+        goOnAsOld("the archive has changes that it lacks");
+      }
+    }
   }
 
   private final class LogNews implements ReplicatedLog.Listener {

@@ -54,6 +54,9 @@ public final class Archiver implements KeptStates {
     long confirmLead();
 
     CatalogImage committed();
+
+    /** The archive has more of the log than the group restarted with, and no break says so. */
+    void foundOldDisks();
   }
 
   /** The generation that this member has found to be the one to write in a Raft term. */
@@ -177,12 +180,16 @@ public final class Archiver implements KeptStates {
     }
     ArchivedSnapshot last = own.snapshots().getLast();
     long lastHistory = last.generation().historyMs();
-    Provenance now = host.committed().provenance();
     try {
       ArchivedSnapshot.Head head = last.head(store);
-      if (head.unbrokenSince() == now.unbrokenSince()
-          && !now.hasLost(own.end(store).position(), head.floor())) {
-        return lastHistory;
+      long archived = own.end(store).position();
+      var _ = host.confirmLead(); // A node may have shown a loss meanwhile, and caused a break.
+      Provenance now = host.committed().provenance();
+      if (head.unbrokenSince() == now.unbrokenSince()) {
+        if (!now.hasLost(archived, head.floor())) {
+          return lastHistory;
+        }
+        host.foundOldDisks();
       }
     } catch (DamagedArchiveException e) {
       LOG.warn("The archive begins a new history, since {}", e.getMessage());

@@ -63,6 +63,24 @@ class ArchiveTest {
   }
 
   @Test
+  void itTellsAGroupThatHasStartedOnOlderDisksAndNoOther() throws IOException {
+    writeFor(2);
+    var oldDisks = new Catalog(group.catalog.image());
+    writeFor(2);
+    for (int restart = 0; restart < 2; restart++) {
+      group.startOn(group.catalog);
+      group.second();
+    }
+    assertThat(group.timesFoundOld).isZero();
+
+    group.startOn(oldDisks);
+    writeFor(2);
+    group.startOn(group.catalog);
+    writeFor(2);
+    assertThat(group.timesFoundOld).isOne();
+  }
+
+  @Test
   void steadyWritesCostAboutOneStoreWriteASecondAndTheArchiveLevelsOff() throws IOException {
     writeFor(1_000);
     assertThat(store.writes).isBetween(1_000, 1_050);

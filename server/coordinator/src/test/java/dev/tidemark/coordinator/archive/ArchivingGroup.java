@@ -58,6 +58,7 @@ final class ArchivingGroup {
   long nowMs = 1_800_000_000_000L;
   Catalog catalog = new Catalog();
   long cluster = 1;
+  int timesFoundOld;
   private final Duration history;
   private final long backlogBytes;
   private int leader;
@@ -135,6 +136,11 @@ final class ArchivingGroup {
     @Override
     public CatalogImage committed() {
       return image;
+    }
+
+    @Override
+    public void foundOldDisks() {
+      timesFoundOld++;
     }
   }
 
