@@ -208,7 +208,7 @@ final class SimSearch implements Caller<SimSearch.Found> {
       untried = entry.keeper().directory().entries(collection);
     }
     untried = untried.stream().filter(id -> !id.equals(entry.name) && sim.node(id).up()).toList();
-    if (untried.isEmpty() && !located && maySleep()) {
+    if ((untried.isEmpty() || forwards > 4) && !located && maySleep()) {
       awaitWake();
     } else if (untried.isEmpty() && !located) {
       located = true;

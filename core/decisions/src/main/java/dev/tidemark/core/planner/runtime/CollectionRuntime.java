@@ -121,7 +121,7 @@ public record CollectionRuntime(
     if (serving && !replicas.state().waiting().isEmpty()) {
       reservations.reserve(losses.lost().keySet()).forEach(compaction::unfit);
     }
-    if (serving) {
+    if (serving && !unloaded.hasNoCopy()) {
       promotion.choose();
     }
     unloaded.advance();

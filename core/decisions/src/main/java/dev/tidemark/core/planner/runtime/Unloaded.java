@@ -113,6 +113,11 @@ public final class Unloaded {
     }
   }
 
+  /** Whether a next could not be promoted, and would only be abandoned for each rewrite. */
+  boolean hasNoCopy() {
+    return !collection.isDraft() && cause() == Cause.NO_COPY;
+  }
+
   private @Nullable Cause cause() {
     if (collection.isAsleep()) {
       return Cause.ASLEEP;
