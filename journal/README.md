@@ -21,6 +21,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [One ledger, one allocator, one compaction policy](planner-rewrite.md) †: an order of rights, one cost to lower, and tiers by size. See [One memory rule](one-memory-rule.md).
 - [A higher claim takes room anywhere in the cluster](room-anywhere.md) †: why full clusters stalled with memory to spare, and when pins end. See [One memory rule](one-memory-rule.md).
+- [The fixed cost of a collection](many-collections.md): dormant sleepers, shared definitions, and what 100,000 showed.
+- [Counting what each tenant uses](usage.md): totals in the log, and reports that count once.
 - [Sleeping and waking](sleeping-and-waking.md): what a sleeper is, the room that is kept for it, and whom to put to sleep.
 - [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
 - [Headroom for writers, and a script for each rule](headroom.md): why writes were refused with room in the cell, and the drills at 85% memory.

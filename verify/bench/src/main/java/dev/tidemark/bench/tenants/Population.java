@@ -21,7 +21,7 @@ record Population(List<Tenant> active, List<Tenant> large, List<Tenant> idle) {
   private static final long MOST_LARGE = 10_000_000;
 
   /** About what a collection is charged beside its rows. */
-  private static final long FIXED_BYTES = 45_000;
+  private static final long FIXED_BYTES = 30_000;
 
   /** The largest hundredth then has a fifth of their bytes. */
   private static final double SIGMA = 1.5;

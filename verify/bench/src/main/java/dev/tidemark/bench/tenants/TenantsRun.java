@@ -329,7 +329,10 @@ public final class TenantsRun {
         atMost(
             1.5,
             "busy p99 in the sweep over before",
-            at.applyAsDouble("4 sweep, busy", 99.0) / at.applyAsDouble("3 disk, busy", 99.0)),
+            at.applyAsDouble("4 sweep, busy", 99.0)
+                / Math.min(
+                    at.applyAsDouble("2 store, busy", 99.0),
+                    at.applyAsDouble("3 disk, busy", 99.0))),
         atMost(3_072, HEAP, figures.getOrDefault(HEAP, Double.NaN)),
         atMost(3_000, "slowest save at the kill, ms", at.applyAsDouble("5 kill, save", 100.0)));
   }
