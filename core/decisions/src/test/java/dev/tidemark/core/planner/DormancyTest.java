@@ -13,6 +13,7 @@ import dev.tidemark.model.status.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,5 +91,23 @@ class DormancyTest {
         .extracting(CollectionSummary::name)
         .containsExactly("shop7");
     assertThat(rig.call(new Call.Cluster()).blocked()).isOne();
+  }
+
+  @Test
+  void aNewPlannerLosesNoSmallSleeperThatItSortsLater() {
+    IntStream.range(0, SLEEPERS).forEach(number -> rig.write("shop" + number, 1_000));
+    rig.write("shop1900", 3 * MB / 2);
+    rig.write("shop1950", 5 * MB / 4);
+    rig.pass(DORMANT_MS);
+    var next = new Rig(new Catalog(rig.log.image()));
+    next.addNodes(2, MB);
+
+    next.call(new Call.Drop("shop7"));
+    next.call(new Call.Drop("shop1900"));
+    next.pass(Timing.SILENCE_MS + Timing.TICK_MS);
+
+    assertThat(next.call(new Call.ListActive()).collections())
+        .extracting(CollectionSummary::name)
+        .containsExactly("shop1950");
   }
 }
