@@ -744,6 +744,8 @@ A model that wrote none of them read these. It ran no mutant against them.
 | `ForcedGroupTest`'s expected failure became 20 passing seeds. | Stricter about what nodes serve. It applies the skip itself, so only `OldDiskTest` and `CoordinatorGroupTest` show that a restart orders one. The latter has the old check of numbers, though with its node running. |
 | `InboxTest`'s long reports | As strict: as many are kept, and a seal must pass each. |
 | `CellsTest` and `RegistrarTest`, now that a dropped name can move | They follow the design. A name in use is still refused, and versions must rise across the move. |
+| The simulator's `History.skip`, `Convergence` and `SimSearch`, for collections that sleep | They follow the design. A sleeper needs no copies, but must wake with its newest write. Any collection may now skip the load of a rewrite, if a worker read it back. `Convergence` takes `asleep` from any collection's status, though one that is kept in memory must still have its copies and answer. |
+| `MemoryTest`'s lost copy | Stricter. It is the same test, and must now pass. |
 | `RestoreChecksTest`, `S3Test` | As strict. `UpgradeTest` still restores from a directory into a bucket. |
 
 Of the four that were looser and left, three were tightened:
