@@ -31,14 +31,23 @@ The log is not compressed. At 16 MB a second we reckoned that gzip alone would t
 
 ## Figures
 
-`prices` ran with 40 collections, 300 writes and 50 searches a second, on three nodes and a busy machine. Every coordinator was then killed and wiped. Four more writers kept their own record. These are single runs.
+`prices` ran at box size, on 24 nodes and a quiet machine of 32 cores, at `a5c7b3cd`. Every coordinator was then killed and wiped. Four more writers kept their own record of writes and versions. These are single runs, with no warm-up, and the cluster saved under half of the writes that were offered.
 
-| store | lag, median and most | oldest lost write | first write after the command began | numbers used twice |
-| --- | --- | --- | --- | --- |
-| a directory | 0.6 and 1.0 s | 0.82 s | 8.0 s | none |
-| SeaweedFS | 0.6 and 1.1 s | 0.45 s | 8.6 s | none |
+| | a directory | SeaweedFS |
+| --- | --- | --- |
+| each node's memory; writes offered a second; for | 512 MiB; 15,000; 90 s | 256 MiB; 5,000; 45 s |
+| the archive's lag, median and most | 0.7 and 1.3 s | 0.6 and 1.2 s |
+| its two threads, of all servers' CPU | 0.33% | 0.15% |
+| its files, and megabytes, a second | 1.09 and 4.6 | not counted |
+| the oldest lost write, before the kill | 1.14 s | 0.46 s |
+| the command took | 12.0 s | 9.4 s |
+| the first write was saved, after it began | 15.3 s | 13.0 s |
+| every tenth collection had answered from the restored state | 30.6 s | 32.5 s |
+| version or change numbers used twice | none | none |
 
-The archive wrote 0.98 files a second, and its two threads took 0.2% of the servers' CPU. An idle cluster wrote nothing in 70 s.
+The CPU leaves out the worker that relays the bytes. The judge of `prices` takes every saved write for kept, and counted thousands of wrong answers by the end of each run. We put those down to the lost second, from two runs on three nodes. One had no wrong answer before the kill and 383 after it. In the other, the load paused until the archive had it all, and none of 28,127 was wrong.
+
+`ArchiveFaultsTest` fails for 1 to 36 of its 40 seeds with each of four rules removed from the code. An idle cluster wrote nothing in 70 s.
 
 ## A full store
 
