@@ -18,13 +18,23 @@ Figures here are single runs on a machine with a load of 120 to 310 on 32 cores,
 | Each page of a listing looked again at every sleeper that waited for a worker. | a profile: 42% of the planner's samples | A sleeper with no problem is looked at when it changes. | not measured alone |
 | The scrub made a call for each collection, the tracer kept a timeline for each, and a cache read all its idle files each second. | reading | Batches; idle timelines go; the cache knows its next expiry. | not measured |
 
+## At full size
+
+[Performance](../docs/performance.md#many-tenants) has the one quiet run, at a4392ecf with seed 246892961357966. The wake from the store and the heap met their targets. The three misses were not traced there, so these causes come from smaller or busier runs.
+
+- **The kill, 3.2 s.** The election took a quarter of a second. On the busy machine the rest was the planner's start, and then the first reports and passes of the collections that were awake.
+- **The sweep, 6.6 times.** Against the phase just before it, whose p99 was 11.8 ms, it was 2.2 times. Saves' p99 rose to 1.2 s. The choice of whom to put to sleep ignores size: in a run of 12,000, 36 large collections that had been searched a few times held 70% of the memory, and a third of the active ones slept. Ordering idle ones by age times bytes is untried.
+- **The wake from a disk, 104 ms.** The workload does not check that a wake found its files, so some may have gone to the store.
+
+A node's live heap was up to 992 MiB after the sweep, with a budget of 1 GiB. Small objects live on the heap and are charged, but the uncharged part was not measured. The last snapshots had 227 MB, probably from the tails of the load.
+
 ## The round hides missed events
 
 The planner visits 200 runtimes a second with no event. In a test that is each one every second, but among 15,000 it is once in over a minute. With the round turned off, the simulator showed that a small write to a sleeper relied on it.
 
 In the workload, a few wakes outlasted their searches. In the one whose status was read, the copies were in sync and no entry had a route. Which event was missed is not known. A wake that searches wait for now gets a pass at each tick.
 
-With the round off, a report of waste still brings no survey, and the reference model's run of sleepers fails. The latter is untraced.
+With the round off, a report of waste still brings no survey, and some of the reference model's runs of sleepers never settle, since a survey or a job waits for the round.
 
 ## Not chosen
 
