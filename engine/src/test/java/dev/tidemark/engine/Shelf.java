@@ -62,6 +62,9 @@ final class Shelf implements AutoCloseable {
   }
 
   ByteBuffer read(StoredObject object) {
+    if (object.inLog()) {
+      return ByteBuffer.wrap(object.logged());
+    }
     return ByteBuffer.wrap(files.get(object.file()), (int) object.offset(), (int) object.length());
   }
 

@@ -6,10 +6,12 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.cache.ObjectCache;
@@ -72,6 +74,11 @@ public final class SegmentPipeline implements AutoCloseable {
   /** Replaces pieces of the current version by their newest row or delete of each id. */
   public ChangeRequest compact(List<Piece> inputs) throws IOException {
     BuildRules now = rules.get();
+    if (!inputs.stream().map(Piece::shards).allMatch(now.spec().allShards()::containsAll)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "these segments have other shards than the build rules; fetch both again");
+    }
     return request(
         now,
         builder.compact(
