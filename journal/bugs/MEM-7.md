@@ -21,4 +21,4 @@ Those batches need 7% of a node, as the model cuts them by shard. Halved as by t
 
 **Cost.** A full node rewrites its small segments a few times more. On budgets over about 60 MB, full segments are too large to be taken.
 
-**Still open.** `evenWithSealsThatAreCutByShard` is the original workload of 90 batches, and is expected to fail in its last five. A batch of 400 KB is refused for a minute with the cluster 88% full, because one node lacks 324 KB. That refusal cannot be called right: all 90 batches' rows are 75% of the memory, and even as it is cut, this batch would take the cluster only to about 94%. The built-in engine does not cut seals so, but a pipeline may. Counting the writers' headroom as room for a refused batch was tried, so that shards move for it sooner. One of the last five was still refused, at 89%.
+**The last five batches.** `evenWithSealsThatAreCutByShard` is the original workload of 90 batches. It has passed since small objects are [charged less](../tails-on-full-nodes.md#merging-flushes), which moves the point of refusal and does not remove it. Before that, a batch of 400 KB was refused for a minute with the cluster 88% full, because one node lacks 324 KB. That refusal cannot be called right: all 90 batches' rows are 75% of the memory, and even as it is cut, this batch would take the cluster only to about 94%. The built-in engine does not cut seals so, but a pipeline may. Counting the writers' headroom as room for a refused batch was tried, so that shards move for it sooner. One of the last five was still refused, at 89%.

@@ -51,13 +51,14 @@ final class DerivedRow implements RowFields {
     return null;
   }
 
-  /** The row that it has the value at a place from, under that same place. It may be this one. */
+  /** The row that it has the value at a place from, as that same field. It may be this one. */
   RowFields ownerOf(int place) {
     for (int at = 0; at < shape.length; at++) {
       if (RowFields.placeOf(shape[at]) == place
           && values[at] instanceof Unchanged(int from)
           && from == place
-          && source != null) {
+          && source != null
+          && source.fields().get(place).equals(fields.get(place))) {
         return source instanceof DerivedRow earlier ? earlier.ownerOf(place) : source;
       }
     }

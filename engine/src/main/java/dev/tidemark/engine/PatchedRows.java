@@ -5,9 +5,11 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.engine.Marks.Draft;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -205,13 +207,38 @@ final class PatchedRows {
             i, new PatchedSegment(old.opened(), old.spec(), Set.copyOf(anchors), old.buildHeap()));
       }
     }
+    List<PatchedSegment> untidied = List.copyOf(segments);
+    List<SealedRow> needed = List.copyOf(waiting);
+    Map<Long, Draft> theirDrafts = segments.isEmpty() ? Map.of() : Map.copyOf(drafts);
+    try {
+      buildAndTidy();
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.NO_ROOM || untidied.isEmpty()) {
+        throw e;
+      }
+      // Nobody keeps room for building old rows again, and this slice may be what frees some.
+      segments.clear();
+      segments.addAll(untidied);
+      drafts.clear();
+      drafts.putAll(theirDrafts);
+      waiting.clear();
+      heap.clear();
+      needed.forEach(this::add);
+      if (!waiting.isEmpty()) {
+        build();
+      }
+    }
+    return List.copyOf(segments);
+  }
+
+  /** Builds the rows that wait, and again those of the segments that are half dead. */
+  private void buildAndTidy() {
     for (PatchedSegment segment : List.copyOf(segments)) {
       if (2 * liveRows(segment) <= segment.rows().table().size()) {
         takeRowsOf(segment);
       }
     }
     buildWithAlike();
-    return List.copyOf(segments);
   }
 
   /**

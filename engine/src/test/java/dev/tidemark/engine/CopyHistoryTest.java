@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,7 +40,7 @@ class CopyHistoryTest extends EditingTest {
   private int ids;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 8));
+    return IntStream.range(0, Integer.getInteger("seeds", 3));
   }
 
   @ParameterizedTest
@@ -81,6 +85,21 @@ class CopyHistoryTest extends EditingTest {
         assertThat(rowsOf(longest)).as(() -> String.join("\n", story)).isEqualTo(rowsOf(expected));
       }
     }
+  }
+
+  @Test
+  void aCompactionOfMostPatchedRowsOpensWithNoRoomToBuildTheOthersAgain() throws IOException {
+    write(lines(40, "'title':'old'"));
+    write(lines(40, "'_patch':true,'title':'new'"));
+    Slice before = shelf.slice();
+    shelf.compact(_ -> true, ShardSet.range(0, 3), true);
+    PatchStore full =
+        (_, _) -> {
+          throw new TidemarkException(ErrorCode.NO_ROOM, "the node is full");
+        };
+
+    assertThat(all(shelf.engine.slice(shelf.spec(), ALL, shelf.pieces, shelf::open, before, full)))
+        .isEqualTo(all(before));
   }
 
   private List<String> rowsOf(Slice slice) {

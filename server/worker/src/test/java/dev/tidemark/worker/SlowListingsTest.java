@@ -30,6 +30,8 @@ class SlowListingsTest extends WorkerFixture {
     server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handle);
+    // A hedged upload that is given up half way would otherwise hold the only thread.
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     coordinator.mark.set(1);
     files.put("/bucket/" + new StoreId(FakeCoordinator.GROUP, 1).key(), "x");

@@ -546,10 +546,9 @@ class MemoryTest extends Script {
     saveBatches(0, 90);
   }
 
-  /** Such a seal takes seven times its rows. Only the last five batches are expected to fail. */
+  /** Such a seal takes seven times its rows. */
   @Test
   @Tag("slow")
-  @KnownBug(id = "MEM-7", fails = "the last five batches.*LOCKED_OUT: shop refused")
   void evenWithSealsThatAreCutByShard() {
     spreadOverManyShards(false);
     saveBatches(0, 85);
