@@ -2,6 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.engine.Marks.Draft;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -89,13 +90,18 @@ public final class LiveRows {
       adrift = adrift.union(patches.carry(segment, known.marks));
       own.add(segment.rows());
     }
-    ShardSet changed = adrift;
+    ShardSet bereft = known.shardsThatLostLiveRows(drafts);
+    ShardSet changed = adrift.union(bereft);
     for (PieceRows rows : leading) {
       changed = changed.union(rows.piece().shards());
     }
     for (int shard = changed.first(); shard >= 0; shard = changed.next(shard + 1)) {
       List<PieceRows> leads = PieceRows.having(shard, leading);
       List<PieceRows> rest = PieceRows.having(shard, others);
+      if (bereft.contains(shard)) {
+        leads.addAll(rest.stream().filter(LiveRows::mayHaveRowsAmongSteps).toList());
+        rest.removeIf(LiveRows::mayHaveRowsAmongSteps);
+      }
       (adrift.contains(shard) ? leads : rest).addAll(PieceRows.having(shard, own));
       IdWalk walk = walk(shard, leads, rest);
       walk.passOver(hidingStepsThrough(known.carriedOutThrough(shard, drafts), shard, drafts));
@@ -172,6 +178,33 @@ public final class LiveRows {
     var built = new ArrayList<Piece>(layers == null ? List.of() : layers.pieces());
     patched.forEach(segment -> built.add(segment.piece()));
     return built;
+  }
+
+  /** The shards in which a stored piece with live rows is no longer among these. */
+  private ShardSet shardsThatLostLiveRows(Map<Long, Draft> now) {
+    ShardSet lost = ShardSet.EMPTY;
+    for (Marks old : marks.values()) {
+      Piece piece = old.piece();
+      Draft kept = now.get(piece.id());
+      ShardSet gone =
+          kept == null ? piece.shards() : piece.shards().minus(kept.rows.piece().shards());
+      for (int shard = gone.first();
+          shard >= 0 && !TailParts.is(piece);
+          shard = gone.next(shard + 1)) {
+        lost = old.liveIn(shard) > 0 ? lost.union(ShardSet.of(shard)) : lost;
+      }
+    }
+    return lost;
+  }
+
+  /**
+   * One compaction may drop a live row since another segment has it too, while a second joins that
+   * twin with later steps. No new piece then has the id, so such a piece must be visited again
+   * ({@code CopyHistoryTest}).
+   */
+  private static boolean mayHaveRowsAmongSteps(PieceRows rows) {
+    Content content = rows.piece().content();
+    return content.editCount() > 0 && !content.isOfPatches() && !TailParts.is(rows.piece());
   }
 
   /**

@@ -102,6 +102,30 @@ class CopyHistoryTest extends EditingTest {
         .isEqualTo(all(before));
   }
 
+  @Test
+  void aRowStaysWhenItsSegmentDropsItForATwinThatHasBecomeAStep() throws IOException {
+    write("{'id':'a','title':'old'}");
+    write("{'id':'a','_patch':true,'title':'new'}");
+    startCleaning(0);
+    startCleaning(1);
+    serve(running.removeFirst());
+    serve(running.removeFirst());
+    startCleaning(0);
+    write("{'id':'a','title':'ignored','_if':[{'field':'rev','eq':1}]}");
+    List<Piece> joined = free().toList();
+    start("join", joined, builder().compact(joined, null, shelf::read), 0);
+    serve(running.removeLast());
+    Slice before = shelf.slice();
+    serve(running.removeLast());
+
+    assertThat(all(shelf.slice(ALL, before))).hasSize(1).isEqualTo(all(before));
+  }
+
+  private void startCleaning(int place) throws IOException {
+    List<Piece> one = List.of(shelf.pieces.get(place));
+    start("clean", one, builder().compact(one, allBut(one), shelf::read), 0);
+  }
+
   private List<String> rowsOf(Slice slice) {
     return shelf.search(slice, SearchRequest.builder().limit(ids).build()).hits().stream()
         .map(hit -> hit.id() + " " + hit.row())
