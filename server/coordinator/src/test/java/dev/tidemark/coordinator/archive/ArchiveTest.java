@@ -7,6 +7,8 @@ import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.ArchiveRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -133,6 +135,40 @@ class ArchiveTest {
     group.second();
     assertThat(latestPosition()).isEqualTo(group.catalog.position());
     assertThat(group.files).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "STORE-33", fails = "the dropped collection's files")
+  void aDropMakesRoomInAFullStore() throws IOException {
+    group.create("shop");
+    group.seal("shop");
+    group.second();
+    long capacity = storedBytes();
+    group.network =
+        request -> {
+          if (request instanceof ArchiveRequest.Put put
+              && storedBytes() + put.bytes().length > capacity) {
+            throw new IOException("the store is full");
+          }
+          return store.serve(request);
+        };
+
+    group.commit(new CatalogRecord.Dropped("shop"));
+    for (int second = 0; second < 60; second++) {
+      try {
+        group.second();
+      } catch (IOException _) {
+        group.leader().deleteFiles();
+      }
+    }
+
+    assertThat(group.files).as("the dropped collection's files").isEmpty();
+  }
+
+  /** Each segment counts as a megabyte. */
+  private long storedBytes() {
+    return group.files.size() * 1_000_000L
+        + store.files.values().stream().mapToLong(bytes -> bytes.length).sum();
   }
 
   @ParameterizedTest
