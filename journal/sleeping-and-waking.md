@@ -29,6 +29,8 @@ Plain LRU loses everything to one sweep. A decayed count resists sweeps, but wit
 
 A sweep of many searches at once needed one more rule, since wakes hold their room and the busy collections are then the only victims left. Once wakes hold a tenth of a node, the next waits for their room. `SleepTest` sweeps 40 collections through room for three, one by one and then all at once, and none of six busy ones is moved.
 
+Rank alone ignores size. In a small run of `bench tenants`, 36 large collections that had been searched two to four times held 523 of 750 MB, while 399 active small ones slept. So idle collections now go in the order of their bytes times the age of their rank, which `SleepTest` checks. Those in use still go by rank, since a repeated sweep of tiny collections would otherwise displace a large and busy one. A large collection that was searched twice therefore still keeps its place for 30 s. The benchmark has not been run with this order.
+
 ## Going on without a node
 
 Drafts without room already made their changes current in the catalog alone, but took a compaction's output unread, and were all visited at each tick. `Unloaded` now serves sleepers, such drafts, and collections that have no copy ([TAIL-13](bugs/TAIL-13.md)), within the collection's own pass.

@@ -114,6 +114,22 @@ class SleepTest extends Script {
   }
 
   @Test
+  void aLargeIdleCollectionSleepsBeforeSmallOnesThatWereSearchedAsOften() {
+    cluster(2, 100 * MB);
+    List<String> small = sleepers("small", 6, 5);
+    List<String> large = sleepers("large", 2, 40);
+    small.forEach(this::wake);
+    wake(large.getFirst());
+    run(40 * SECOND);
+
+    wake(large.getLast());
+
+    assertThat(small).noneMatch(this::isAsleep);
+    assertThat(isAsleep(large.getFirst())).isTrue();
+    wake(large.getFirst());
+  }
+
+  @Test
   void collectionsThatTurnBusyDisplaceThoseThatOnceWere() {
     cluster(2, 100 * MB);
     List<String> earlier = sleepers("earlier", 4, 20);

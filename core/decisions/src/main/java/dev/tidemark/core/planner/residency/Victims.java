@@ -14,8 +14,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Chooses the on-demand copies that a node can best do without: the idle ones first, and each kind
- * by rank.
+ * Chooses the on-demand copies that a node can best do without: first the idle ones, from the
+ * fewest searches for each byte, and then the others by rank. Size does not count among those, or a
+ * sweep of small collections would displace a large and busy one.
  */
 final class Victims {
   /** A node's order stands for a millisecond for each so many copies, which bounds its cost. */
@@ -24,7 +25,7 @@ final class Victims {
   /** Some copies, and what their collections would free on that node by sleeping. */
   record Choice(List<ReplicaState> copies, long bytes) {}
 
-  private record Ranked(ReplicaState copy, Uses.Use use, boolean inUse, long rank) {}
+  private record Ranked(ReplicaState copy, Uses.Use use, boolean inUse, double waste, long rank) {}
 
   private record Order(List<Ranked> copies, long until) {}
 
@@ -71,9 +72,14 @@ final class Victims {
       var copies = new ArrayList<Ranked>(node.onDemand().size());
       for (ReplicaState copy : node.onDemand()) {
         Uses.Use use = uses.of(copy.collection().name());
-        copies.add(new Ranked(copy, use, !use.isIdle(now), use.rank()));
+        boolean inUse = !use.isIdle(now);
+        double waste = inUse ? 0 : (double) (now - use.rank()) * copy.share().kept();
+        copies.add(new Ranked(copy, use, inUse, waste, use.rank()));
       }
-      copies.sort(Comparator.comparing(Ranked::inUse).thenComparingLong(Ranked::rank));
+      copies.sort(
+          Comparator.comparing(Ranked::inUse)
+              .thenComparingDouble(it -> -it.waste())
+              .thenComparingLong(Ranked::rank));
       order = new Order(copies, now + copies.size() / COPIES_PER_MS);
       orders.put(node.node(), order);
     }
