@@ -98,6 +98,6 @@ The machine does. In one run at 8,000 writes a second, before the third line abo
 | coordinators, of which the planner took 0.55 | 3.1 |
 | the generator | 2.3 |
 
-When the host took 5.6 cores away, the same rate collapsed, and did not recover within a minute.
+When the host took 5.6 cores away, the same rate collapsed, and did not recover within a minute. With all three lines, on a quiet host, 8,000 passed every guard on 20.5 cores, and 5,000 on 16.9. At that slope 15,000 would need 29.
 
-Each search finds a few new writes, and has them built first. That is a segment, its indexes, a layer and six hand-overs between threads, 3,000 times a second. No part of its profile is over a tenth. For 15,000 a second on this machine, searches would have to read the newest lines without a build, which is the second change above.
+Each search finds a few new writes, and has them built first. That is a segment, its indexes, a layer and six hand-overs between threads, 3,000 times a second. No part of its profile is over a tenth. To hold 15,000 a second on this machine with any margin, searches would probably have to read the newest lines without a build, which is the second change above.
