@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code at its time, so its class names and figures may be old. One that a later decision overtook, wholly or in part, is marked †. Its line here or a note at its top names the later entry. The reviewers that some entries mention were models. [The manual](../README.md#the-manual) describes the present.
+Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code at its time, so its class names and figures may be old. One that a later decision overtook, wholly or in part, is marked †. Its line here or a note at its top names the later entry. The reviewers and testers that some entries mention were models, and their scripts were not kept in this repository. [The manual](../README.md#the-manual) describes the present.
 
 ## Bugs
 
@@ -26,6 +26,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Sleeping and waking](sleeping-and-waking.md): what a sleeper is, the room that is kept for it, and whom to put to sleep.
 - [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
 - [Headroom for writers, and a script for each rule](headroom.md): why writes were refused with room in the cell, and the drills at 85% memory.
+- [A full node can be emptied](emptying-a-full-node.md): what the room that is kept for deletes took for granted.
 - [Work that lacks room holds nothing](work-that-lacks-room.md): why a rebuild that grows could stop every compaction, and a script that asked the impossible.
 - [Advisers: choices leave the promoting thread](advisers.md): placement and compaction are chosen on other threads.
 - [Making a step cost what it changes](what-a-step-costs.md): shared pieces, a share of the thread for each collection, a freeze, and a target that was missed.
@@ -89,6 +90,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The path of a bulk seal](the-path-of-a-bulk-seal.md): the roofline, and what each overlap gained.
 - [Tracing every seal](tracing-a-seal.md): a critical path without comparing clocks.
 - [Patches in layers over a column](column-layers.md): new values without ordinals, and what searches pay for them.
+- [The cost of a patch](the-cost-of-a-patch.md): cheaper lookups, the opens that made the p99, and two missed targets.
 - [Storing a patch at its own size](pruning-patches.md): patch segments, why their steps cannot be collapsed without the row, and their bytes.
 - [Patches and revisions](patches-and-revisions.md) †: edits that need no read. See [Pinned versions go to the disk](pins-on-disk.md), and the next two.
 - [Forgetting a revision in two steps](forgetting-a-revision.md): a live row keeps its revision, and no compaction changes an answer.
@@ -104,8 +106,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [A small write is an entry in a tail](the-tail.md): a version as a base and a length, and charging without credit.
 - [When a copy indexes its tail](tail-on-a-copy.md): at once, in spare time, or when a search asks.
 - [Tails on full nodes](tails-on-full-nodes.md): why `prices` collapsed, and merging a tail into its segments.
+- [Tails after a burst](tails-after-a-burst.md): why a failover got writes refused for seconds, and which tails are flushed.
 - [`prices` at full size](prices-at-full-size.md): what gives way first on 300 nodes.
 - [The cost of a small write](the-cost-of-a-small-write.md): where the CPU goes, shared wake-ups, and a missed target.
+- [Why `tidewell` was dearer and less fresh than in 0.5.0](tidewell-beside-0.5.0.md): guides, compilers and a second commit.
 
 ## The object store
 
@@ -119,6 +123,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Putting back one object of a lost file](restoring-lost-objects.md): side files that reads fall back to.
 - [Finding a lost file early, and mending only what is lost](finding-a-loss-early.md): probes of queued files, and rebuilding one index.
 - [Building on the disk](building-on-disk.md): segments of 512 MiB in a heap of 4 GiB, reading parts of objects, and why small writes were slow in `big`.
+- [Compacting large segments](compacting-large-segments.md): the longest chain of a merge, and what a slow replacement waits for.
 - [One cache, with ranges, parts and peers](the-object-cache.md): moving segments of 512 MB, fetching ahead of room, and a node that returns.
 
 ## The engine
@@ -187,11 +192,14 @@ Each entry records one design decision: the problem, the options with their numb
 - [Real groups under seeded faults](real-groups-under-faults.md): which of the log's bugs it finds in 0.4.0, and upgrades from their states.
 - [Chaos gives commands, and meets strangers](chaos-commands.md): drops, SIGTERM, long pauses and reused addresses.
 - [Fault tests that changed after they were written](changed-fault-tests.md): an audit of each change.
+- [The drills of 0.6.0](drills-0.6.0.md): small runs on a busy machine, and the two faults that they showed.
 - [Three hangs before 0.3.0](three-hangs.md) †: a stream, a queue and a class initialiser. See [Making a step cost what it changes](what-a-step-costs.md).
 - [Followers that were left behind](followers-left-behind.md): two ways in which a brief fault stopped replication for good.
 - [A new operator's trial](new-user-trial.md): a model installs it from the manual alone.
 - [A review of the layout](layout-review.md) †: a model reads the code.
+- [Plain names, the engine's packages and one upgrader](plain-names.md): what moved before 0.6.0, and what could not.
 - [The independent checks of 0.5.0](independent-check-0.5.0.md): what testers found in 0.4.0 and in its fixes, and the leads.
+- [The independent check of 0.6.0](independent-check-0.6.0.md): the promises, the recorded histories, and what was not tried.
 - [The manual's exceptions and disagreements](exceptions-and-disagreements.md): which of 0.4.0's are gone, stand or are open.
 - [Spin models of the tail](models-of-the-tail.md): six counterexamples to the design, and the rules of what was built.
 - [Four failures that showed only on a busy machine](flaky-under-load.md): a pause that had not begun, a command that had failed, and a rule that asserted a speed.
@@ -208,3 +216,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [The figures of 0.3.0](figures-0.3.0.md) †: every table of that release.
 - [The figures of 0.2.0](figures-of-0.2.0.md) †: every table of that release.
 - [Measuring small writes with `prices`](measuring-prices.md): a generator on event loops, a judge of racing patches, and what 0.5.0 holds.
+
+The figures of 0.4.0, 0.5.0 and early builds of 0.6.0 are [kept together](figures-before-0.6.0.md).

@@ -51,3 +51,16 @@ The client kept its own copy of the data, sent rows, patches and deletes from fo
 | `STAGED`, `SUPERSEDED`, a `commit` at a worker, and a new collection whose first change was 2174 were unexplained. | The pages explain them. |
 
 The reader then took the store away again, restarted a majority, and traced a paused node, and each message named the cause. Two things stay: a `backlog` is not among status's problems, though its cause is, and the console's trace has bars but no words for the stages.
+
+## A reading of 0.6.0's manual
+
+Another model that had read none of the code followed the rewritten pages on real processes. It ran the users' tasks, the operations, an own engine, a pipeline and the Python client. It then rehearsed the deployment on loopback addresses with TLS and tokens, replaced a member with and without `--force`, and added and forgot a cell. It did not follow the pages on backups, Kubernetes and benchmarks, nor the steps that need systemd, S3 or Kafka, nor the Java and TypeScript examples.
+
+| what went wrong | what changed |
+| --- | --- |
+| The own engine's steps failed in five places. `shop` existed, `part-0.db` did not, the id was 10 and not 1, the first change was 42, and the example engine refused the query. | The steps make their file, and take the id and the change from the replies. The first page says that change numbers need not start at 1. |
+| The operations began by dropping the collection that their next step used. The clients' examples met another page's `shop`, and the pipeline's file did not exist. | Each says what it needs. |
+| Commands printed "through seal 1" after a small write, though the manual calls only a change with segments a seal. | They print "through change 1". |
+| Nothing explained the columns of `status`, in which `CURRENT` is bytes in one table and a version in the other. | The page on monitoring has them. |
+| An operator could not tell which of 54 series to watch, when an alert fires, or how long a drain or restart waits. A topology's keys were nowhere. | Those tables and limits are back. |
+| The rehearsal on one machine said nothing of directories or the store. | It does. |

@@ -305,7 +305,7 @@ Later changes: `CoordinatorTlsTest` makes its store's directory, which `backup` 
 
 `LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there. The model now requires 409 for a used key with another body, of a rollback and of synonyms too, and its driver no longer repeats a rollback that gets that 409. `RecreatedCollectionTest` and `FrozenNodeTest` no longer try their set-up 20 times: the other worker or node is paused until the writes have arrived, so they cannot go round. A copy between two processes may still be called off before it meets the guard, so each class now also requires the refusal of copies that lie in a client's connection, which nothing calls off. With the checks of a token's subject and age taken out, a case of each class failed. `ClusterNameTest` and the clients' tests of a pinned read asserted what [CLIENT-20](bugs/CLIENT-20.md) and [CLIENT-17](bugs/CLIENT-17.md) have changed.
 
-Of drafts: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `TrailEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused. The model of every call draws other calls for each seed, since it has [more kinds](a-model-of-every-call.md#fields-and-nights). It now allows either reply to a repeated draft after a call that wrote nothing, as the manual does, and only 409 after a publish or rollback.
+Of drafts: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `SinceForkEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused. The model of every call draws other calls for each seed, since it has [more kinds](a-model-of-every-call.md#fields-and-nights). It now allows either reply to a repeated draft after a call that wrote nothing, as the manual does, and only 409 after a publish or rollback.
 
 With the undoing of half of [ROW-29](bugs/ROW-29.md)'s fix: `RebuildTest`'s case of a blocked following copy is now expected to fail, and also checks the feed's position. The model of every call allows a 409 for such a copy's discarding publish. `MemoryTest.fillToTheBrim` can give its rows a revision.
 
@@ -323,7 +323,7 @@ For CELL-8, STORE-6 and STORE-7:
 - `RegistrarTest`'s test of CELL-9 lets the cell report before the next name is asked for, and also checks the versions of a name that moves.
 - `NodeProcessTest` expects two files for small objects, where it expected none.
 
-Three scripts of earlier rounds replace a cell whose processes are all paused, which is now refused.
+Three earlier scripts replace a cell whose processes are all paused, which is now refused.
 
 | script | needs `--assume-stopped` on |
 | --- | --- |
@@ -356,8 +356,8 @@ All three were then made strict again, with the edits that the reviewer gave.
 | `ReplicatedLogTest` lost its damaged snapshot (ebfab2bc). | `OpeningTest` has both cases. A member whose log lacks the entries must refuse and change nothing. One whose log has them now starts, and must lose nothing. |
 | `QueryModel` counts a query's ten rows before `ids` narrows them (ce011f52). | As strict. The model had [the engine's mistake](bugs/FIND-1.md). |
 | `ReceiptsTest` refuses a collection at half of an epoch's room, and charges it by hand (d5b63a2f). | It follows the new shares, at their exact edge. `ReceiptSharesTest` goes through the catalog. |
-| `PassageTest`: a node that stops waiting fences its own request, not the whole key (d5b63a2f). | As strict. It must now do so for a client with a token too, and must fence before it answers that a call is a duplicate. |
-| `TrailEditTest` wants a filter replayed, `ExportsTest` names columns for their currency, and `RebuildTest` gives a killed import's draft its new name. | Each follows a changed rule, and is as exact. A draft that a killed import of 0.4.0 left is no longer discarded, as the changelog says. |
+| `ForwardedWriteTest`: a node that stops waiting fences its own request, not the whole key (d5b63a2f). | As strict. It must now do so for a client with a token too, and must fence before it answers that a call is a duplicate. |
+| `SinceForkEditTest` wants a filter replayed, `ExportsTest` names columns for their currency, and `RebuildTest` gives a killed import's draft its new name. | Each follows a changed rule, and is as exact. A draft that a killed import of 0.4.0 left is no longer discarded, as the changelog says. |
 
 ### As strict, or stricter
 
@@ -366,7 +366,7 @@ All three were then made strict again, with the edits that the reviewer gave.
 | The model of every call gives deleted rows' revisions one outcome at a publish, where it allowed several (89aa14d2). | Stricter. It changed together with the system, and states the manual's rule. |
 | The model lets a draft be made twice only if nothing was written between (d5b63a2f). | Stricter. `CheckerTest` dropped such a repeat from a history, and keeps both its assertions. |
 | `History` lays a draft's earlier revisions before the carried writes (89aa14d2). | As strict. It takes that seal's number from the catalog, but still works out the rows itself. |
-| `CallRulesTest`: settings make an older drop stale, and a fence has its own code (d5b63a2f). | Stricter. `PassageTest` checks that a client is still told of a stale token. |
+| `CallRulesTest`: settings make an older drop stale, and a fence has its own code (d5b63a2f). | Stricter. `ForwardedWriteTest` checks that a client is still told of a stale token. |
 | The mutant without fences changes another line (d5b63a2f). | It takes out the same rule, and must fail for the same reason. |
 | `OtherCellsTest` compares tokens without their request's number. The simulator's callers give one (d5b63a2f). | As strict: the number is new, and all else is compared as before. |
 | `HeadroomTest` sends 2,750 patches, not 4,400 (327f53cf). | As strict. Its rows now count as 80 KB, not 50, so the estimate is the same 220 MB. |
@@ -377,7 +377,7 @@ All three were then made strict again, with the edits that the reviewer gave.
 | Python's test of a fence waits until the paused node has stopped. | As strict. Its assertions are unchanged, and the write can no longer slip in before the pause. |
 | `StoreClaimTest` leaves a claim of 0.4.0 on the empty mount point (2c6a02a2). `MisreadsTest` wants an ambiguous null refused (bacee3e6). | Stricter, both. |
 | `CompactionTest` asks why the collection is blocked, not whether (bacee3e6). | Stricter: the cause must be memory. |
-| `RegistrarTest`, `LossesTest`, `HindsightTest`, `JobTest` and the fixtures. | Added cases, moved helpers and new signatures. No test of access tokens and no Spin model changed. |
+| `RegistrarTest`, `LossesTest`, `DelayedTokenSourceTest`, `JobTest` and the fixtures. | Added cases, moved helpers and new signatures. No test of access tokens and no Spin model changed. |
 
 Each of these was read by another model, which did not write it.
 
@@ -398,7 +398,7 @@ reading, and nothing was run.
 | `SwitchesTest`'s test of ROW-18 writes to the collection before the refusal. | Definitions that stay when no write came after them, which was the original case. | **Restored:** it runs with and without that write, and passes. |
 | `Backlog` waits three minutes for writes to arrive, not 1.5 s. The retries are gone, and clients' copies must be refused, which is stricter. | A set-up of `FrozenNodeTest` so slow that connections are given up. Its hedged and forwarded copies then never meet the guard. | Fail after a few seconds. |
 | `OwnEngineTest` takes each node's first answer only after a seal has settled. | A wrong sum while an engine loads a damaged file again. | Wait for the seal after taking the answers. |
-| `TrailEditTest` lost its empty draft of 0.4.0 that follows and widens a field. | Such a draft that keeps what 0.4.0 misjudged. `OlderDraftsTest`'s empty drafts do neither. | **Restored** in `OlderDraftsTest`. The delete is carried again by the collection's type, and the case fails if the upgrade leaves on what 0.4.0 carried. |
+| `SinceForkEditTest` lost its empty draft of 0.4.0 that follows and widens a field. | Such a draft that keeps what 0.4.0 misjudged. `OlderDraftsTest`'s empty drafts do neither. | **Restored** in `OlderDraftsTest`. The delete is carried again by the collection's type, and the case fails if the upgrade leaves on what 0.4.0 carried. |
 | `StrandedWritesTest` has its write behind a publish. | The loss of one behind a rollback, as in `LeftBy030Test`. One rule serves both today. | **Restored:** that case is added, and passes. |
 | `NodeProcessTest` waits for a large object's files too. | A large object that is served before it is on disk. | **Restored:** it waits only for small ones, and passes. |
 | The model sends no delete by filter to a following draft in a seed with fields or nights. | That call's mistakes, in most seeds, and its wait for ever in a blocked draft. | Spare only drafts that changed a field or have seen a night. |
@@ -533,7 +533,7 @@ cases. Verdicts come from reading, and nothing was run. The first table lists wh
 | The model's following copies, and its deletes by filter in drafts that follow. | Stricter: no hole, and no 409 for a publish that discards. `History` takes from the catalog where a copy stopped following, so the model is the independent check. |
 | The simulator's first load, `CompactionTest`'s take-over, and chaos's loans and `left_behind`. | Stricter. The new fault draws no dice. |
 | `Backlog`'s count of sockets, and its trials. | As strict: a failed assertion is never tried again. |
-| `PassageTest`, `WriteAdmissionTest`, `CellHistoriesTest`, `OwnEngineTest`, `UpgradeTest` and the fixtures. | Added cases, and new signatures. No Spin model changed. |
+| `ForwardedWriteTest`, `WriteAdmissionTest`, `CellHistoriesTest`, `OwnEngineTest`, `UpgradeTest` and the fixtures. | Added cases, and new signatures. No Spin model changed. |
 
 ### Two scripts that hang every node's store
 
@@ -666,7 +666,7 @@ We took the token's revision and expiry out of `CallRules`. Both changed cases o
 | `SharedSealsTest`, `TraceTest` | A draft keeps their writes on the old path, with the old checks. |
 | `TracesTest`; the keeper's and barrier's tests; the tests of the wire, the log and formats | Only their set-up changed. `RecordCodecTest` reads a record of another shape, by design. |
 | `DivergenceTest` | Stricter about serving: nobody may, where a majority did. Repair after an upgrade now takes an operator, by design. The other checks moved to another case. |
-| `OldCopyTest`, `PassageTest`, chaos's `Pipeline`; more event loops everywhere | Stricter. |
+| `OldCopyTest`, `ForwardedWriteTest`, chaos's `Pipeline`; more event loops everywhere | Stricter. |
 | `TenancyTest`, `JobTest`, `DeliveriesTest`, `S3FailureTest` | They check the same through other calls. |
 | `soak`'s trends, the auditor, the search guard, the steps of `.ci/run` | Moved, with the same limits. |
 
@@ -678,7 +678,7 @@ The cases of `DiskCacheTest` and `KeptInputsTest`, and `DownloadTest`'s late fil
 
 A second model checked this. It found that dropping the hint hides no fault of safety, but amounts to a change of seed. So that order of events is now an expected failure, [MEM-26](bugs/MEM-26.md).
 
-It also checked that the simulator's wait for a flush rose from 2 to 11 minutes with the age at which a tail is flushed. The slack is the same, but a flush that is due earlier could now stall for that long unnoticed. `TallyTest`'s store learned of the marker `ADD_ONLY`, with the same assertion.
+It also checked that the simulator's wait for a flush rose from 2 to 11 minutes with the age at which a tail is flushed. The slack is the same, but a flush that is due earlier could now stall for that long unnoticed. `DirectoryGenerationTest`'s store learned of the marker `ADD_ONLY`, with the same assertion.
 
 ### Two changes that nobody else has checked yet
 
@@ -720,7 +720,7 @@ A model that wrote none of them compared the existing fault tests, the simulator
 | `SimNode` keeps and reuses a tail's parts. `NodeMemory` counts each as it is built. | An easier load on memory than building all again, but a real node's. The budget's check is the same. |
 | `History` follows `FollowedTail`. `Script.served` reads the served version. | `History` counts the writes from its own record, and not from the planner's. Without a tail, the served version is the base. |
 | `Convergence` takes `not_found` for a status. | That call only words a message. The run still waits, and any other error still fails it. |
-| `TallyTest`, `SlowListingsTest`, `StoreClaimTest` | They expect the new notes and two stamps exactly, and a start must now do without listings. The mock of a full store answers without the note, as `TenancyTest` shows that the real one does. |
+| `DirectoryGenerationTest`, `SlowListingsTest`, `StoreClaimTest` | They expect the new notes and two stamps exactly, and a start must now do without listings. The mock of a full store answers without the note, as `TenancyTest` shows that the real one does. |
 | `OldCopyTest` blocks notes in place of forging a tally. `UpTest` wipes n2 too. | The faults are now real, or sure to be met. |
 | `PatchRoomTest`, `PatchedCopyTest`, `PatchWorkTest`, `SmallHeapTest`, `ObjectChecksTest` | Their patches name a text or have a revision, to stay on the path that they test. Sizes and limits are the same. |
 | Test clusters' coordinators have 1 GiB. | `TailOutageTest`'s bound follows that heap, and is unchanged. |
@@ -757,10 +757,66 @@ Of the four that were looser and left, three were tightened:
 | `TraceTest` | `StoreOutageTest` cuts every node off from the store, and requires a bulk write to be served or to be retryable. |
 | `CallRulesTest` | Unchanged. The look-ups that it tested are gone by design, and the changelog has the upgrade step. |
 
-That reader also changed the tests in [Finding racy tests](finding-racy-tests.md), and nobody else has checked those. Three allow more than before, since each failed on behaviour that is right:
+That reader also changed the tests in [Finding racy tests](finding-racy-tests.md), which [a third](#a-third-reading) checked. Three allow more than before, since each failed on behaviour that is right:
 
 - `TraceTest`'s slow network lets the upload be longer, but now requires the delay itself to show.
 - The console's new leader may call nodes down for a while if it answers over 1.5 s after the kill. The simulator's `HealthTest` has the exact check.
 - The Python client waits 10 s for `over_quota`, not 2 s. Its timeout of 1 s now holds only for the write that must be given up.
 
 The TypeScript client's test of fences also gives its call 1.5 s in place of 0.4 s, with the same checks.
+
+## `TailMergeTest`, once writes wait in the planner
+
+`writersWaitForSlowFlushesAndLeaveTheHeadroomAlone` looked for refusals as soon as its last write was sent. Those writes now [wait for up to 2 s](tails-after-a-burst.md) first. With the same load, it checks that some wait and that all end within 3 s, and then asserts as before.
+
+## A third reading
+
+A model that wrote none of these compared each with its earlier form. Verdicts are by reading, unless they name a run. It wrote the three mends itself, so those have had no second reader.
+
+### Looser, and mended
+
+| change | verdict |
+| --- | --- |
+| `TraceTest` wanted a quarter of the delay as `network`, in place of nine tenths (6699d449). | **Looser.** Its comment blamed a second attempt, but every frame gets the whole delay. By `Hops`, a link's first round trip is halved, and the test had not used both nodes' links before. A run of that form showed 507 ms. It now uses both, and wants nine tenths again. The upload may still be the longest stage. |
+| The console's new leader may call nodes down if it answers 1.5 s after the kill (b9751f59). | **Looser**, since a slow election switched the check off. The 1.5 s now run from the last moment at which no follower had started a planner, which is the product's rule. |
+| `GrowthWatch` allowed 16 more of everything (97534b57). | **Looser.** The reason was a log's size, but it also excused 16 leaked threads or files in each process. Files have no slack now. **Threads keep theirs**: in a run of ten minutes on a busy machine, a worker's four lows were 85, 80, 101 and 95, so the strict check would fail by chance. |
+
+### Looser, and left
+
+| change | verdict |
+| --- | --- |
+| `GrowthWatch` judges the archive with the coordinators, and not with the store (651c10d1). | Its growth goes unchecked in a run of under 30 minutes. It holds 20 minutes of keys, so the earlier check failed on what is right. In a longer run the bound is tighter. |
+| The judge of `typing` lets a query match all English forms of a word (765dfc95). | The earlier judge was wrong even without real titles: for three seeds, about 100 of the 150,000 made-up words had forms that it did not know. The rows that must match are the same. It now shares the product's stemmer, so it cannot notice one that joins too much. |
+| `CallRulesTest` lost the receipts of formats 1 and 3 (c3f0ed9e). | The product gave that promise up, as the changelog says. No other case changed. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| Python's wait for `over_quota`, and its fenced write; TypeScript's fenced write (aafb228d) | The assertions are the same, and each call that must be given up still is. The deadlines only bounded a speed that nothing promises. |
+| A leader in `archive.pml` may always begin a generation (dc0b9de3). | Stricter: more orders of events, with the same assertions. |
+| `ArchiveFaultsTest` and `archive.pml` promise nothing of a stopped group's late write. | That was narrowed before their first commit, so there is no earlier form to compare. It agrees with the manual. The test drops such writes at a restart, so only the model shows that they harm no kept state. The test's checks have not changed since. |
+| `SlowListingsTest`'s mock has a thread for each request (6699d449). | As strict. It still answers no listing. |
+| MEM-7's mark is gone (6699d449). | Stricter. The same 90 batches must now all pass. |
+
+`BackupTest.aStoreIsNotTakenFromAClusterThatMayRunThoughItsClaimIsGone` let `--assume-stopped` take the store from a cluster that answered. Since [STORE-35](bugs/STORE-35.md) it requires a refusal, and then the same eviction once that cluster is silent. The judge of `prices` allows for lost writes only under the new fault `wipe:coordinators`, as [the archive's entry](the-archive.md#the-drill) says. Nobody but their author has checked these two changes.
+
+## A fourth reading, of the changes after 8d31b004
+
+A model that wrote none of these read each difference. It ran the earlier forms of `SleepTest` and `TailMergeTest` against the new code.
+
+| change | verdict |
+| --- | --- |
+| `SleepTest.aLargeIdleCollectionSleepsBeforeSmallOnesThatWereSearchedAsOften` searches each collection twice, and not once (caf6269c). | **Narrower, and it was not listed.** The earlier form fails. Collections with one search now sleep oldest first, whatever their size, so a large one can outlast several small ones. That is meant, since by size a sweep displaced collections in use, and two new cases test the gain. It costs wakes, and no answer. |
+| `TailMergeTest` waits 3 s before it looks for refusals (6026e293). | As strict. The earlier form fails, since writes now wait first. The load and the checks of the refusals are the same, and it now bounds the wait too. |
+| `EvictionTest`'s running cluster looks in the store once before that fails (3ef69643). | **Narrower, and it was not listed.** A member that has never looked, or has slept, now answers nothing until the store or another member reassures it. That is the fix of [STORE-35](bugs/STORE-35.md), and two new cases require it. `CellFenceTest`'s fixture has no store for the same reason. |
+| `BackupTest`, on `--assume-stopped` (3ef69643) | Stricter. It adds a refusal, and keeps the eviction. |
+| The judge of `prices`, for `wipe:coordinators` (05bd5470) | As strict without that fault, since every exception depends on a base that only it sets. With it, a loss is bounded by the generator's own times, and later answers are judged exactly. |
+| `ExportsTest` and `RowSourceTest` each changed a number in a line called Total (0a9e874a). | They follow [CLI-38](bugs/CLI-38.md): the earlier numbers were the column's sum. Each still tests a row that is no total. |
+| The third reading's three mends (ee11baa5) | Each is stricter than what it replaced. |
+| `InterruptedBuildsTest` became `InterruptedTransfersTest` (5a8c00b2). | Stricter. The upload's faults and checks are the same, and loads are added. |
+| `CopyHistoryTest`, `InboxTest`, `LocalTailTest`, `PricesBenchTest` | As strict. The first keeps its three seeds, and adds three. |
+| `bench big` has `--by-shard`, `--import-workers` and `--worker-slots`, and a second slow replacement. | On 32 cores the defaults are as before. The first two flags make the work easier, and so do streams that are 32 times slower, so a figure must say if it used them. |
+| `CrampedTailsTest`'s new planner was split into two cases, after it had failed with 10 plain flushes where 9 were allowed (7f2a9ef4). | **Looser in one part, and it was not listed.** Nothing now bounds the jobs after a burst. The bound without a burst is tighter, and failed when the long pause of inherited tails was taken out. Neither form noticed a new planner that takes every summary to be old. |
+| `GrowthWatch` allows 16 more threads again (9c26fe17). | Looser than that mend, and as it was at 8d31b004. The measured spread supports it, but a leak of under about 30 threads in a run can pass. |
+| The renames (3fcf34ed, 3b4629ee, 4b9359b9) | Compared word by word: only names and comments differ, and one rule was added. |

@@ -36,7 +36,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 | X24 | a patch can be saved and then not fit | Narrowed by [ROW-11](bugs/ROW-11.md) and [ROW-27](bugs/ROW-27.md). **Open** in [MEM-16](bugs/MEM-16.md): its room is an estimate, which `memory.md` says can be outgrown. |
 | X25 | enough capacity means under 96%, and deletes can be refused | Stands, as a definition. Deletes are now refused only until compaction has run, unless a budget has shrunk ([MEM-4](bugs/MEM-4.md)) or 0.4.0 filled the node with tiny rows ([MEM-17](bugs/MEM-17.md)). |
 | X26 | a change that an engine refuses cannot be withdrawn | Narrowed: a compaction or swap that it refuses gives way (`Losses`, [ENGINE-13](bugs/ENGINE-13.md), [ENGINE-14](bugs/ENGINE-14.md)). A refused seal still holds up later ones, and a change that lacks room cannot be withdrawn. |
-| X27 | a draft that 4,096 waiting writes overrun can never be published | Stands (`TrailEdit`), and loses no write of the collection. 32 MiB of small writes do the same, which is now stated. |
+| X27 | a draft that 4,096 waiting writes overrun can never be published | Stands (`SinceForkEdit`), and loses no write of the collection. 32 MiB of small writes do the same, which is now stated. |
 | X28 | a node that cannot free needs a restart, and one that restarts without a majority serves nothing | Stands. |
 | X29 | `drain --check` ignores the load of searches | Gone ([MEM-11](bugs/MEM-11.md)). The 0.89% was not measured again, and `--wait` may still never return under writes. |
 | X30 | a call without a token, or a cell that was down, may have to wait | Stands: each is a retryable refusal that safety needs. |

@@ -178,7 +178,7 @@ After every process was killed and started again, without load, all 1,200 collec
 
 ### Room to grow
 
-`bench tiny --scale 1 --seed 8 --warmup 60 --seconds 90`: 1,000 node processes, 12,000 collections, 4,000 seals and 4,000 searches a second, in four [cells](../docs/cells.md) of 250 nodes and two workers. The nodes ran 25 to a machine of 8 cores, with `-XX:TieredStopAtLevel=1`. The store had twelve servers and no added delay, and most of its garbage was not deleted. The code was `6db396a`, so writes did not yet [share seals](../docs/architecture.md#a-write).
+`bench tiny --scale 1 --seed 8 --warmup 60 --seconds 90`: 1,000 node processes, 12,000 collections, 4,000 seals and 4,000 searches a second, in four [cells](../docs/cells.md) of 250 nodes and two workers. The nodes ran 25 to a machine of 8 cores, with `-XX:TieredStopAtLevel=1`. The store had twelve servers and no added delay, and most of its garbage was not deleted. The code was `6db396a`, so writes did not yet [share seals](../docs/architecture.md#a-large-write).
 
 | ms | p50 | p99 | |
 | --- | --- | --- | --- |

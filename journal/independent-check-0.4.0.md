@@ -36,7 +36,7 @@ A model of the manual replays the acknowledged changes by their numbers, and eac
 
 ## Found and fixed
 
-Each has a script that passes at `665a7c79`, except the sixth, which has `TrailEditTest` and the model.
+Each has a script that passes at `665a7c79`, except the sixth, which has `SinceForkEditTest` and the model.
 
 | fault | found by |
 | --- | --- |

@@ -20,13 +20,30 @@ Figures here are single runs on a machine with a load of 120 to 310 on 32 cores,
 
 ## At full size
 
-[Performance](../docs/performance.md#many-tenants) has the one quiet run, at a4392ecf with seed 246892961357966. The wake from the store and the heap met their targets. The three misses were not traced there, so these causes come from smaller or busier runs.
+These are single runs on a quiet machine of 32 cores. The second was shortened to `--warmup 30 --seconds 50`, and profiled its coordinators. It and the third logged collections of garbage and slow calls. The changes between those two were not timed one by one.
 
-- **The kill, 3.2 s.** The election took a quarter of a second. On the busy machine the rest was the planner's start, and then the first reports and passes of the collections that were awake.
-- **The sweep, 6.6 times.** Against the phase just before it, whose p99 was 11.8 ms, it was 2.2 times. Saves' p99 rose to 1.2 s. The choice of whom to put to sleep ignores size: in a run of 12,000, 36 large collections that had been searched a few times held 70% of the memory, and a third of the active ones slept. Ordering idle ones by age times bytes is untried.
-- **The wake from a disk, 104 ms.** The workload does not check that a wake found its files, so some may have gone to the store.
+| | a4392ecf | 8d31b004 | 0e907bae |
+| --- | --- | --- | --- |
+| seed | 246892961357966 | 131649884768973 | 234307960466211 |
+| who sleeps first | by rank | by bytes times age | [the cold, then by bytes times age](sleeping-and-waking.md#whom-to-put-to-sleep) |
+| a wake from the store, p99 in ms | 379 | 120 | 112 |
+| from a disk, p50 / p99 | 16 / 104 | 17 / 1,884 | 11 / 2,032 |
+| busy p99 in the sweep, and without | 26, 3.9 | 23, 3.4 | 16.5, 3.2 |
+| the sweep, s | 133 | 133 | 107 |
+| the slowest save at the kill, s | 3.2 | 5.0 | 2.1 |
+| guards | passed | **failed** | passed |
 
-A node's live heap was up to 992 MiB after the sweep, with a budget of 1 GiB. Small objects live on the heap and are charged, but the uncharged part was not measured. The last snapshots had 227 MB, probably from the tails of the load.
+The second run had [637 stale answers](bugs/TAIL-20.md), and nine calls failed. Those that were read were wakes that outlasted their searches in the take-over.
+
+**The kill.** The new planner began 0.5 to 0.6 s after it, and took about a second to start. Each node's first report then took one long turn. A write first needs its collection's definition, and that call waited behind every report. Calls now pass long reports, and the planner leaves a short gap after each, in which a write can take all its turns (`LongReports`). Spreading a report over several turns was not built, since a session's first command must list all of the node's copies.
+
+**The sweep** had two causes. In the second run, up to a third of the least busy collections were asleep, so their searches were wakes. In the third, a fifth were as it began, and none by its end. What is left is mostly the nodes' collector. Each node paused 2.6 times a second for 15 ms at the median, and three quarters of the busy searches of over 6 ms began in some node's pause. In a smaller run, pauses went mostly to copying 4 to 7 MB of survivors. With ZGC on the nodes and a quarter of the collections, 1.1% of busy searches in the sweep took over 6 ms, and 0.1% outside it. So that alone may not do, and [it costs a quarter more CPU](collectors.md).
+
+In the second run's sweep, a third of the planner's time went to looking at every wake in every turn, and an eighth to sorting whom to put to sleep. It now looks at the wakes that have news, and sorts a quarter as often. Its CPU for each swept collection fell from 1.13 to 0.75 ms.
+
+**The wake from a disk** is missed by one stall, in which wakes and saves took up to 2.5 s and searches of awake collections went on. Away from it, the third run's slowest took 32 ms. In both traced runs it came 300 s after the start, when a worker first lists the whole store. No process paused for garbage that long, and the planner's profile showed nothing of it. The store, the nodes' files and all three logs share one disk here, and all three workers warned at some point that the store did not answer. So the log's syncs probably waited for that disk, but **that is not proven**. Each sweep had one or two shorter stalls too. The next step is a run with the logs on a disk of their own.
+
+A node's "live heap" of 875 MiB includes old garbage, since its collector does not compact when asked. In a smaller run that gave 453 MiB, a histogram of one node had 279 MiB for 12,000 copies.
 
 ## The round hides missed events
 

@@ -57,7 +57,7 @@ Wrong guess: that a stamp is never later than the epoch in which its twin is sav
 
 For that last one, receipts by name would drop, or refuse, the rows of someone who makes a collection again and loads it with the same keys. Binding a write to the id in the node's directory would refuse the first write after each create, since the news trails the answer. Instead the worker turns the write back with the new id, and the node sends it again if it still has a client. That is one more round trip for the writes of a new collection's first ten seconds.
 
-A second check found two more. The first write that was turned back taught the node the new id, and the others in its sockets then bore that: 248 of 300 went back. So that number waits ten seconds too, in the same `Hindsight`. And the time was taken when the headers were whole, and not at their first bytes.
+A second check found two more. The first write that was turned back taught the node the new id, and the others in its sockets then bore that: 248 of 300 went back. So that number waits ten seconds too, in the same `DelayedTokenSource`. And the time was taken when the headers were whole, and not at their first bytes.
 
 A third check, by reading, found two more.
 

@@ -29,7 +29,12 @@ Plain LRU loses everything to one sweep. A decayed count resists sweeps, but wit
 
 A sweep of many searches at once needed one more rule, since wakes hold their room and the busy collections are then the only victims left. Once wakes hold a tenth of a node, the next waits for their room. `SleepTest` sweeps 40 collections through room for three, one by one and then all at once, and none of six busy ones is moved.
 
-Rank alone ignores size. In a small run of `bench tenants`, 36 large collections that had been searched two to four times held 523 of 750 MB, while 399 active small ones slept. So idle collections now go in the order of their bytes times the age of their rank, which `SleepTest` checks. Those in use still go by rank, since a repeated sweep of tiny collections would otherwise displace a large and busy one. A large collection that was searched twice therefore still keeps its place for 30 s. The benchmark has not been run with this order.
+Rank alone ignores size. In a small run of `bench tenants`, 36 large collections that had been searched two to four times held 523 of 750 MB, while 399 active small ones slept. So idle collections now go in the order of their bytes times the age of their rank, which `SleepTest` checks. Those in use still go by rank, since a repeated sweep of tiny collections would otherwise displace a large and busy one.
+
+At [full size](many-collections.md#at-full-size) that order failed in two ways, and each now has a script in `SleepTest`.
+
+- A large collection that was searched once a minute counted as in use for 30 s after each search, and hundreds of small ones slept for it. Being in use now takes two searches within 30 s, or one within 3 s.
+- A sweep's tiniest collections stayed, and displaced larger ones that were searched every minute. Those with at most one search in ten minutes now go first, by age alone. So the script for size now searches each collection twice.
 
 ## Going on without a node
 
@@ -50,5 +55,7 @@ An own engine's changes are not taken unseen. A seal that its engine refuses cou
 - A dropped collection stayed among a node's candidates for sleep.
 
 A model that tested real processes found that a wake stayed for 37 s on a node that could not reach the store, beside two empty ones. It now moves at the first stall, and later wakes avoid that node for a minute. It also found two broken promises. An own engine's wake ended without its seals at any trouble with a load, and answered with no rows while the store was down. And a rebuild could grow an awake collection's largest segment, and so its slot, until it could not wake again.
+
+Two cells of real processes took writes and searches of 48 sleepers through every node, while each cell's leader and then a node were killed. None of 2,329 answers was wrong, and no search was refused until the node died. Then five timed out. The simulator shows the likely cause in one cell too: a dead entry pins its collections' other copies for 20 s, so putting those to sleep frees nothing until then.
 
 The Spin model was written after the code, and found nothing new.

@@ -49,9 +49,19 @@ The CPU leaves out the worker that relays the bytes. The judge of `prices` takes
 
 `ArchiveFaultsTest` fails for 1 to 36 of its 40 seeds with each of four rules removed from the code. An idle cluster wrote nothing in 70 s.
 
+## The drill
+
+Those runs proved too little, so the drill is now `bench prices --fault wipe:coordinators@SECOND`. From five seconds before the kill, the judge forgets no write. After the restore, `RestoreCheck` finds each collection's last kept change by searching with `min_change`, which is refused for a lost one. Every write that was acknowledged before those five seconds must be at or below it. Answers from before the restore must have the lost writes, and later ones must lack exactly those.
+
+[Three runs at box size](../docs/performance.md#failures) had 1,135,494 answers checked, and none was wrong. They lost 592, 4,218 and 3,803 writes, which fits our guess about the earlier wrong answers. The drill's only failure was its own: an index's new settings can be lost as a write can, so it now asks for them again.
+
+Searches went unanswered from two seconds after the kill until the restore had settled. In the one run where we looked, the generator shed 30,460 itself, 6,361 timed out, and 419 were refused. We then ran eight nodes beside a separate client. While there was no catalog, the generator sat at its limit of 8,000 connections and its searches timed out, but that client was answered, mostly within 20 ms. Around the restore itself, that client's searches also took over a second, on an overloaded machine. Some refusals said that no copy was ready, probably because the nodes pass to the new cluster one by one. The writes that had piled up then met `backlog` refusals, as after any change of leader.
+
+The judge could still raise one false alarm, which we have not seen. A write that was served, never acknowledged, lost and then saved again has an old number that nobody learns.
+
 ## A full store
 
-`Tally` lets deletes go on when the store takes no note, so that a drop can mend a full one. The archive does not. It cannot tell a full store from one that refuses writes for a while, and deleting then would leave the last archived state without its files, just when it is furthest behind. A reserve file was considered, but the backlog can be larger than any reserve.
+`DirectoryGeneration` lets deletes go on when the store takes no note, so that a drop can mend a full one. The archive does not. It cannot tell a full store from one that refuses writes for a while, and deleting then would leave the last archived state without its files, just when it is furthest behind. A reserve file was considered, but the backlog can be larger than any reserve.
 
 ## Why the history's number replaces nothing
 
@@ -62,6 +72,6 @@ We hoped that one number, claimed in the store, could replace four mechanisms. E
 | stamps | Is this the store, or a copy of it? | A copy has the number too, which is how [recorded absences](recorded-absences.md) broke. The archive itself asks for the stamp, to stay out of a copy. |
 | claims | Does another cluster still use this store? | An idle or empty cluster writes no archive, and one of 0.5.0 never does. |
 | `EarlierRestores` | Has this backup been restored before, by a later clock? | Those restores went into other stores. A restore from the archive does do without it. |
-| `Tally` | Is this lone coordinator's directory an old copy? | This one it could answer, since `Provenance.hasLost` is the same test. But the answer gates the start, and the archive's end takes a listing, which can take minutes on a versioned bucket. The tally finds its notes by name. |
+| `DirectoryGeneration` | Is this lone coordinator's directory an old copy? | This one it could answer, since `Provenance.hasLost` is the same test. But the answer gates the start, and the archive's end takes a listing, which can take minutes on a versioned bucket. The tally finds its notes by name. |
 
 It did replace the rule that files from before a forced start are never swept. They now go after a day.

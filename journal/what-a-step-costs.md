@@ -90,7 +90,7 @@ Now they are `Chores`. A turn that has no pass, and no event behind it, takes on
 
 A chore's step now counts as a turn, so the turns' p99 is of more and shorter turns. The other rows compare like with like.
 
-**Those runs were too short.** With the full warm-up of 150 s and 60 s timed, on another machine, `665a7c79` [missed the longest turn](../docs/performance.md#the-planners-thread) in every run with 300 nodes. We sampled the stack in one more run, beside other work. Its dearest turn, with 21 ms of CPU, began an epoch in the constructor of `EpochReceipts.Packing`, which allocates a minute's receipts at once. Others of over 10 ms were steps of a listing, and passes in the seconds after the node failed. With 1,000 nodes, each briefing for placement also reads every node. None of these is mended.
+**Those runs were too short.** With the full warm-up of 150 s and 60 s timed, on another machine, `665a7c79` [missed the longest turn](figures-before-0.6.0.md#the-planners-thread) in every run with 300 nodes. We sampled the stack in one more run, beside other work. Its dearest turn, with 21 ms of CPU, began an epoch in the constructor of `EpochReceipts.Packing`, which allocates a minute's receipts at once. Others of over 10 ms were steps of a listing, and passes in the seconds after the node failed. With 1,000 nodes, each briefing for placement also reads every node. None of these is mended.
 
 **Wrong guess: that lumps of work made the queues at 3,200 a second.** We gave a real coordinator 42 nodes and 4,000 collections of two copies, on nine machines, and changed its settings every 20 s. At 3,600 seals a second its thread was 75% busy, and turns weighted by their length took 0.94 ms. Spreading a tick's passes evenly made that 0.84, and bursts of 128 events in place of 1,024 made it 0.89. Neither was kept. The queues come only with saturation:
 

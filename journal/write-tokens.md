@@ -57,7 +57,7 @@ On real processes, 0 of 12 late drops now delete anything, and the repeated drop
 
 At first every seed had writes as well as drops, and without the revision check no seed reported a late drop: a late write always ended the run first. A third of the seeds now have no writes, and a third no definitions.
 
-The simulator does not run the choice of node or worker, hedge timing, cells, or pipelined connections. `HindsightTest` and `FrozenNodeTest` cover the last.
+The simulator does not run the choice of node or worker, hedge timing, cells, or pipelined connections. `DelayedTokenSourceTest` and `FrozenNodeTest` cover the last.
 
 ## Numbers that a restore lost
 

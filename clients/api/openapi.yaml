@@ -1,12 +1,23 @@
 openapi: 3.1.0
 info:
   title: Tidemark
-  version: 0.5.0
+  version: 0.6.0
   description: |
     Every query node takes every call. Bodies are read as UTF-8 JSON whatever their Content-Type.
-    Requests are strict: an unknown key is an error. Replies may gain keys in later releases.
-    Each reply names its cluster in the header Tidemark-Cluster. A request that sends that header
-    back gets 421 from a node of any other cluster, and has no effect there.
+    Requests are strict: an unknown key is an error. Replies may gain keys in later releases. Each
+    reply names its cluster in the header Tidemark-Cluster. A request that sends that header back
+    gets 421 from a node of any other cluster, and has no effect there. In a restored cluster the
+    header has a new value. A 421 carries the header only if its cluster was restored from the one
+    that the request named, or both from the same one. The cells of one service accept each other's
+    values.
+
+    A body other than rows or a pipeline's change may take 1 MiB, nested 16 deep. A request's line
+    may take 4 KiB, and its headers 16 KiB. Sending a request or reading a reply may take 60 s.
+    While the node lacks room for bodies, it may take only 1 s and a second for each MiB.
+
+    A node keeps 16,384 connections, and past that closes the one that has been idle longest. It
+    holds at most 128 MiB of writes, 64 MiB of other requests and 64 MiB of replies, and gives none
+    of these more than an eighth of its heap.
 servers:
   - url: http://127.0.0.1:7400
 tags: [{name: Search}, {name: Changes}, {name: Collections}, {name: Drafts}, {name: Cluster}, {name: Node}]
@@ -58,8 +69,9 @@ paths:
       tags: [Collections]
       summary: Create a collection
       description: >-
-        Answers once it can be searched. Repeating it with the same shards and fields only sets
-        the copies; another definition gets 409.
+        Answers once the collection can be searched. Repeating it with the same shards and fields
+        sets only the copies and any residency, and an opaque collection keeps its first settings.
+        Another definition gets 409.
       security: [{token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -85,7 +97,9 @@ paths:
       tags: [Collections]
       summary: Drop a collection and all its rows
       description: >-
-        Answers with its last status. The answer to a repeat has only the name, and zeros.
+        Answers with its last status. The answer to a repeat has only the name, and zeros. A drop
+        that was held up is refused after any later call that changed the collection or one of its
+        drafts. To make sure of that, a drop may hold the collection's writes back for 2 s.
       security: [{token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -127,6 +141,8 @@ paths:
       operationId: searches
       tags: [Search]
       summary: Run several searches at one version
+      description: >-
+        It answers all of the searches, or refuses them all.
       security: [{token: [search]}, {token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/want_entries'
@@ -181,12 +197,18 @@ paths:
       operationId: write
       tags: [Changes]
       summary: Save rows, patches and deletes as one atomic change
-      description: >-
+      description: |
         Answers once the change is saved. Lines take effect in order. A row replaces the whole
         earlier row, and one with `"_patch": true` changes only the fields that it names. A line
         with a `_revision` is ignored unless that is above the row's last, and one with `_if` unless
-        the row passes those filters. A patch of no row is ignored too, unless it has
-        `"_upsert": true`, which makes the row. If any line is bad, nothing is saved.
+        the row passes those filters. A patch of no row is ignored too, unless it has `"_upsert":
+        true`, which makes the row. If any line is bad, nothing is saved.
+
+        An upsert makes a missing row whatever its `_if`. A patch that would grow its row past 1 MiB
+        of compact JSON is ignored. An `_if` has the limits of a search's filters. A revision is a
+        whole number from 0 up, and an ignored line records none. A row keeps its revision for as
+        long as it exists, and after a delete for at least a day of the cluster's running (1,440
+        times `--epoch-ms`).
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/source'
@@ -215,7 +237,11 @@ paths:
       operationId: delete_rows
       tags: [Changes]
       summary: Delete the rows that pass some filters, as one atomic change
-      description: At most 200,000 rows. If more match, none is deleted.
+      description: >-
+        Deletes the matching rows that were saved before the call and still match when it takes
+        effect. It waits up to 30 s for earlier writes to be served. If a publish, rollback or drop
+        overtakes it, it deletes nothing and answers `backlog`. If over 200,000 rows match, or their
+        ids with the filter's JSON for each take over 32 MiB, it deletes nothing and answers 413.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/source'
@@ -248,7 +274,10 @@ paths:
         Once it is answered, no attempt that bore one of these idempotency keys and a write token
         can take effect, unless it has already. It covers the collection's drafts, and needs no
         collection of that name to exist. A key can be sent again, with a fresh token. Without a
-        token, a write, publish or rollback with that key gets 409 for at least ten minutes.
+        token, a write, publish or rollback with that key gets 409 for at least ten minutes. A node
+        also fences a request whose connection closes before the reply. Its later changes of that
+        collection and its drafts wait for that fence, and are refused while the coordinators do not
+        take it.
       security: [{token: [write]}, {token: [admin]}]
       requestBody:
         required: true
@@ -276,10 +305,15 @@ paths:
       operationId: submit
       tags: [Changes]
       summary: Save a change that your own pipeline built
-      description: >-
-        Its objects must already be in the store. They are verified before the change is saved.
-        In an opaque collection, a compaction's inputs must be neighbours in their shard's order.
-        They may be segments of one seal that is not yet served, which withdraws or replaces them.
+      description: |
+        Its objects must already be in the store. They are verified before the change is saved. In
+        an opaque collection, a compaction's inputs must be neighbours in their shard's order. They
+        may be segments of one seal that is not yet served, which withdraws or replaces them. The
+        outputs are then served with that seal, in its place in the order. Segments that a
+        compaction only removes need not be neighbours.
+
+        The body may take 32 MiB, with 1,048,576 keys, values and brackets. For ten minutes, a
+        repeat with the same Idempotency-Key, or again with none, returns the same number.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -352,7 +386,7 @@ paths:
       tags: [Collections]
       summary: Start rewriting every shard
       description: >-
-        It is done when the state is `settled`.
+        It is done when the state is `settled`, or `asleep` with no `waits`.
       security: [{token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -374,7 +408,9 @@ paths:
       tags: [Collections]
       summary: Start rolling new index settings through the live segments
       description: >-
-        It is done when the state is `settled`.
+        It is done when the state is `settled`, or `asleep` with no `waits`. An index keeps the
+        revision of the analyzer that built it, and matching sizes and accented stems needs revision
+        2. To bring an older field up to date, set its analyzer again.
       security: [{token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -548,6 +584,9 @@ paths:
       operationId: pieces
       tags: [Changes]
       summary: Show where a retained version's objects are, for a pipeline to compact or swap
+      description: >-
+        It waits up to 2.5 s for the tail to be flushed, and otherwise gets a retryable error. The
+        listing of a current version that had a tail names the version that the flush gave.
       security: [{token: [write]}, {token: [admin]}]
       responses:
         '200':
@@ -622,11 +661,34 @@ paths:
       operationId: publish
       tags: [Drafts]
       summary: Make a draft the collection's next version
-      description: >-
+      description: |
         Replaces all rows and the definition, and leaves a checkpoint of them for a day. What the
-        collection acknowledged after the draft began is carried over. It answers 409 if that
-        cannot be done or a condition fails, and `no_room` if the nodes cannot load it. A draft with
-        other shards, fields or indexes needs an admin token.
+        collection acknowledged after the draft began is carried over. It answers 409 if that cannot
+        be done or a condition fails, and `no_room` if the nodes cannot load it. A draft with other
+        shards, fields or indexes needs an admin token.
+
+        The collection's later rows, patches and deletes apply without their `_if`, unless the
+        collection ignored them or the draft has a later revision. Its deletes by filter run again
+        on the draft's rows, but a draft from `current` with no writes of its own deletes just the
+        rows that the collection did. The revisions of deleted rows are carried over too, unless the
+        row was deleted before the draft began and the draft's own writes left a row or revision of
+        that id.
+
+        It gets 409 if, since the draft began, the collection had any of these:
+
+        - Another publish, or a rollback. The draft then stops following.
+        - A value that does not suit the draft's fields.
+        - A new field or new index settings, if the draft defined that field otherwise or was still
+          being loaded.
+        - A delete by filter that has to run again, on a field that the draft lacks or has with
+          another type. Between `long` and `double` it does run, if its numbers are under 2^53.
+        - A row at or below the revision that a delete left, once that revision may have expired,
+          since the draft cannot tell whether the row was ignored. That takes a day from the id's
+          last write with a revision, and as a rule half a day from the draft's beginning.
+
+        A refused publish leaves the draft with its own fields and index settings, unless it
+        follows. A write that has waited 2.5 s for a publish to be served gets 429, and so may a
+        write to the draft that is being published.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -651,6 +713,8 @@ paths:
       operationId: draft_search
       tags: [Drafts]
       summary: Search one whole version, in a draft
+      description: >-
+        While a large draft from `current` is being filled, the search waits or gets `behind`.
       security: [{token: [search]}, {token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/want_entries'
@@ -722,6 +786,9 @@ paths:
       operationId: draft_write
       tags: [Drafts]
       summary: Save rows, patches and deletes as one atomic change, in a draft
+      description: >-
+        An `_if` judges the draft's own rows, whatever its searches show. Only a draft from
+        `current` that follows takes its own writes and the collection's in order of arrival.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/source'
@@ -746,6 +813,9 @@ paths:
       operationId: draft_delete_rows
       tags: [Drafts]
       summary: Delete the rows that pass some filters, as one atomic change, in a draft
+      description: >-
+        The filter judges the same rows as an `_if` in this draft. It gets 409 while the draft is
+        `blocked` by a write of the collection that it cannot take.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/source'
@@ -775,6 +845,11 @@ paths:
       operationId: draft_submit
       tags: [Drafts]
       summary: Save a change that your own pipeline built, in a draft
+      description: >-
+        In an opaque draft, unless it is from `current` and follows, the draft's seals go beneath
+        those of the collection that it shows, which gives its segments new ids. A compaction or
+        swap in the draft makes those seals its own instead, and so does a change that names one of
+        them or their segments.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -894,6 +969,10 @@ paths:
       operationId: rollback
       tags: [Drafts]
       summary: Serve a checkpoint's rows again, as a new version
+      description: >-
+        It gets 409 if the store has lost the checkpoint's rows. It also gets 409 if the checkpoint
+        that it would leave is past the limits on checkpoints, unless the collection has none but
+        the one that it rolls back to.
       security: [{token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -1215,12 +1294,29 @@ components:
     idempotency_key:
       name: Idempotency-Key
       in: header
-      description: >-
-        Makes a retry the same change. The same key with another body, on the same path, gets 409.
-        Each collection has its own keys. On a call other than a write, publish or rollback, a key
-        counts only along with a write token. A write's key of the form
-        tidemark-seq:WRITER:NUMBER:FIRST_OPEN:UNIQUE is remembered only until that writer saves one
-        whose FIRST_OPEN is above its NUMBER, and then gets 410.
+      description: |
+        Makes a retry that arrives within 10 minutes the same change. After 21 minutes a key is new
+        again. Each collection has its own keys. On a call other than a write, publish or rollback,
+        a key counts only along with a write token.
+
+        Once a key has taken effect, a call that carries it is treated as follows:
+
+        - On the same path with the same body, it is answered as a repeat.
+        - On the same path with another body, it gets 409, and the first call stands.
+        - On another path, it gets 409 or is carried out, and is never ignored.
+        - After the collection was dropped and created again, a write, publish or rollback is new,
+          and any other call gets 409.
+        - The publish or drop of a draft whose name is in use again gets 409.
+
+        In the last two cases a write token from before can show that the call is a retry, which
+        then never takes effect again.
+
+        Remembering keys limits the rate of writes, unless they have the form
+        tidemark-seq:WRITER:NUMBER:FIRST_OPEN:UNIQUE. The clients send such keys unless you give
+        your own, and a node makes one for a write without a key. WRITER is a random name of the
+        sending process, NUMBER rises with each call, and UNIQUE is random for each call. FIRST_OPEN
+        is the lowest number that the writer may still send, as of the call's start. Once the write
+        is saved, attempts with numbers below that can get 410 `forgotten`.
       schema: {type: string, minLength: 1, maxLength: 128, pattern: '^[ -~]+$'}
     source:
       name: Tidemark-Source
@@ -1233,9 +1329,21 @@ components:
     write_token:
       name: Tidemark-Write-Token
       in: header
-      description: >-
-        Keeps an attempt that is held up from undoing later calls. Send `none`, or a token from an
-        earlier reply, with an Idempotency-Key. A 412 brings the token to send the call again with.
+      description: |
+        Keeps an attempt that is held up from undoing later calls, by naming a moment before the
+        call began. Send all attempts of a call with one Idempotency-Key and one token. Start with
+        `none`, or for a write with the token from the reply to an earlier write to that collection.
+        A 412 brings the token to send the call again with. Ignore later refusals of attempts that
+        carried the old one. A token expires after ten minutes, or when the call's key turns out to
+        have taken effect in a collection that was dropped since.
+
+        Without a token, a node still refuses a held-up create, setting or drain that would undo a
+        later one. Where it cannot tell whether a call is late, it may answer `unavailable`:
+
+        - for 10 s after a restore, after ten minutes paused or cut off, or on first reaching
+          another cell;
+        - for one call after a shorter pause;
+        - once, if another node refused the call's key for good in the last 2 s.
       schema: {type: string}
 
   responses:
@@ -1281,17 +1389,40 @@ components:
       additionalProperties: false
       properties:
         text:
-          description: Words that must all occur, each in any text field.
+          description: |
+            Words that must all occur, each in any text field. It is split at white space, and
+            quotes, `-` and `*` mean nothing special. A word that gives no term, such as `&`, is
+            passed over, and if all are like that nothing matches. A stop word of an `english` field
+            is passed over too, unless a row has all the other words in fields that keep stop words.
+
+            Without `weights`, the score is a sum over the distinct terms and the fields that have
+            them. Each adds 2.2 × count / (count + 1.2 × (0.25 + 0.75 × length / 10)), rounded to a
+            thousandth and at least 0.001, where count is how often the field has the term, and
+            length is its number of words.
           type: string
           maxLength: 1024
         query:
-          description: >-
+          description: |
             What a shopper typed, up to 64 words. The last may be unfinished, words may have typos,
             and words are given up when too few rows have them all. Not with text.
+
+            A typo adds, drops, changes or swaps a letter. A word of 4 characters may have one, and
+            a word of 8 may have two, neither of them in the first letter. Numbers, sizes and codes
+            with under three letters have none. The other forms of a word are English, unless its
+            field's analyzer has a language. Stop words are treated as in `text`.
+
+            The search loosens until it has 10 rows. When it gives up words, each word past the
+            third asks for 10 more. These counts are exact, and are of the version's live rows
+            within `scope`, before filtering. If the filters leave none of those rows, it allows
+            typos and splitting for every word, then gives up words, and stops at the first step at
+            which a row passes. `ids` never loosens a query.
           type: string
           maxLength: 1024
         weights:
-          description: The text and keyword fields to search, and what each counts for. By default all text.
+          description: >-
+            The text and keyword fields to search, and what each counts for. By default all text.
+            The search gets 400 if the searched keywords have over 32 MiB of values in live rows,
+            counting each value once in each segment.
           type: object
           additionalProperties: {type: number, minimum: 0, maximum: 1000}
         boost:
@@ -1300,12 +1431,22 @@ components:
             - {$ref: '#/components/schemas/Boost'}
             - {type: array, maxItems: 32, items: {$ref: '#/components/schemas/Boost'}}
         scope:
-          description: Filters that apply before a query loosens, as if there were no other rows.
+          description: >-
+            Filters that apply before a query loosens, as if there were no other rows. That holds
+            for the near rows of a hybrid search too. Scores still use the word counts of the whole
+            collection.
           type: array
           maxItems: 64
           items: {$ref: '#/components/schemas/Filter'}
         phrases:
-          description: The words of each must occur together and in order. They have 4,096 characters in all at most.
+          description: |
+            The words of each must occur together and in order. They have 4,096 characters in all at
+            most.
+
+            A phrase must be within one value of a searched field. Its words are compared through
+            the field's analyzer, without typos or synonyms. Stop words count, and punctuation
+            between words does not. A blank phrase is passed over. The same rules hold for
+            `without`.
           type: array
           maxItems: 256
           items: {type: string, maxLength: 1024}
@@ -1315,7 +1456,12 @@ components:
           maxItems: 256
           items: {type: string, maxLength: 1024}
         promote:
-          description: These rows come first, in this order, if they pass the scope and filters.
+          description: >-
+            These rows come first, in this order, with a score of 0. They need not match `query`,
+            `text` or `vector`, but must pass `scope`, `filter`, `phrases`, `without` and `ids`.
+            Each counts once in `total`, facets and stats, and stands for its group. The other
+            matches and their order stay as they were. So choosing a facet's value that only
+            promoted rows have can loosen a query, and give more rows than its count.
           type: array
           maxItems: 1000
           items: {type: string, minLength: 1}
@@ -1324,8 +1470,17 @@ components:
           type: array
           maxItems: 16
           items: {type: string}
-        group_by: {description: 'Only the best hit for each value of this keyword. Not with cursor or pin.', type: string}
-        offset: {description: How many hits to skip., type: integer, minimum: 0, maximum: 10000}
+        group_by:
+          description: >-
+            Only the best hit for each value of this keyword. Not with cursor or pin. A row without
+            the field is a group by itself, and of several values the lowest counts.
+          type: string
+        offset:
+          description: >-
+            How many hits to skip. They count towards a page's 8 MiB of rows. Not with cursor.
+          type: integer
+          minimum: 0
+          maximum: 10000
         select: {description: The fields to return. By default all., type: array, items: {type: string}}
         highlight:
           description: The fields to mark the words in, or true for all that are searched.
@@ -1337,7 +1492,10 @@ components:
           maxItems: 4
           items: {$ref: '#/components/schemas/Sort'}
         facets:
-          description: A field's name stands for a facet of all its values.
+          description: >-
+            A field's name stands for a facet of all its values. Rows without the field are not
+            counted. The search gets `too_large` if all its facets together have over 250,000
+            distinct values, 8 MiB of them, or a million pairs of a value and a group.
           type: array
           maxItems: 16
           items: {oneOf: [{type: string}, {$ref: '#/components/schemas/Facet'}]}
@@ -1366,7 +1524,7 @@ components:
           format: int64
           minimum: 0
         min_change:
-          description: Waits until the answer includes this seal.
+          description: Waits until the answer includes this change.
           type: integer
           format: int64
           minimum: 0
@@ -1375,8 +1533,20 @@ components:
           minimum: 1
           default: 5000
           description: Includes the wait for `min_change`. More than 120,000 counts as that, and the search itself gets at most 10,000.
-        cursor: {description: From the previous page of the same search., type: string}
-        pin: {description: Read every page at the first page's version., type: boolean}
+        cursor:
+          description: >-
+            From the previous page of the same search, after whose last hit it continues. It needs
+            the same sort. Unless it is pinned, it expires only if a publish or rollback changes the
+            type of a sort field.
+          type: string
+        pin:
+          description: >-
+            Read every page at the first page's version. Send it with every page. A pin ends 1 s
+            after its last page, after 60 s unused, after an hour, when its node stops or its
+            collection is dropped, or when every copy of a shard has lost the version. The last page
+            can be fetched again for 60 s, as long as it is among the newest 16 MiB of such pages on
+            its node.
+          type: boolean
         explain: {description: List the segments and indexes that each shard read., type: boolean}
 
     MultiSearchRequest:
@@ -1413,7 +1583,9 @@ components:
     Boost:
       description: >-
         Multiplies relevance, by either a field or a filter. Each tenfold rise of the field adds a
-        quarter of the weight, and passing the filter adds all of it. A negative weight buries.
+        quarter of the weight, and passing the filter adds all of it. A negative weight buries. A
+        missing value counts as 0, and of several values the highest counts. In a search without
+        words, the boosts alone give the order.
       type: object
       additionalProperties: false
       properties:
@@ -1428,7 +1600,10 @@ components:
       properties:
         field: {type: string}
         ranges:
-          description: Rising bounds of a number or date. It counts below, between and above them.
+          description: >-
+            Rising bounds of a number or date. It counts below, between and above them. All ranges
+            come back in order, even if they are empty. A row counts once in each range in which it
+            has a value.
           type: array
           minItems: 1
           maxItems: 1000
@@ -1439,8 +1614,9 @@ components:
 
     Filter:
       description: >-
-        Conditions on one field, all of which must hold, or else just one of any, all and not.
-        Those nest at most 5 deep, and a search has at most 64 filters in all.
+        Conditions on one field, all of which must hold, or else just one of any, all and not. Those
+        nest at most 5 deep, and each of a search's filter, scope and boost has at most 64 filters
+        in all. Booleans have no ranges, and an empty `any` passes nothing.
       type: object
       additionalProperties: false
       minProperties: 1
@@ -1458,7 +1634,8 @@ components:
         not: {$ref: '#/components/schemas/Filter'}
 
     Sort:
-      description: Missing values come last in either order.
+      description: >-
+        Missing values come last in either order. In ascending order, false comes before true.
       type: object
       additionalProperties: false
       required: [field]
@@ -1467,7 +1644,22 @@ components:
         order: {description: 'By default asc, and desc for `_score`.', type: string, enum: [asc, desc]}
 
     VectorQuery:
-      description: The nearest matching rows by cosine similarity. Not with cursor or pin, and with sort only beside query or min_similarity.
+      description: |
+        The nearest matching rows by cosine similarity. Not with cursor or pin, and with sort only
+        beside query or min_similarity.
+
+        A segment's graph is used once it has from 1,000 to 6,400 matches, depending on the
+        dimensions. Smaller and new segments are scanned exactly, as are those whose nearest rows
+        mostly share vectors, and all segments under `group_by`. A row that a graph misses is on no
+        page, since all pages of a version are cut from one order.
+
+        Beside `query`, the near rows and the best 50 by words come first. Each scores 1 / (60 + its
+        place) among the best 50 by words, plus the same among the nearest 50 that pass the filters.
+        The query's other matches follow in their own order. Under a sort with `_score`, places by
+        words are counted in that order, and under any other sort all scores are 0. If the filters
+        leave no match, the words loosen further. If that finds nothing either, the cosine of the
+        nearest row that passes is rounded down to a tenth, and the passing rows that are at least
+        that near match.
       type: object
       additionalProperties: false
       required: [field, values]
@@ -1475,12 +1667,16 @@ components:
         field: {type: string}
         values: {type: array, maxItems: 4096, items: {type: number}}
         candidates:
-          description: How many neighbours each index search keeps. More gives better recall.
+          description: >-
+            How many neighbours each index search keeps. More gives better recall. The default is
+            128 divided by the number of shards, and at least 32.
           type: integer
           minimum: 0
           maximum: 10000
         min_similarity:
-          description: The least cosine at which a row matches by its vector.
+          description: >-
+            The least cosine at which a row matches by its vector. Without `query`, every row that
+            passes the filters is compared, so the count is exact.
           type: number
           minimum: -1
           maximum: 1
@@ -1498,7 +1694,7 @@ components:
           description: The one version that every shard was read at.
           $ref: '#/components/schemas/Count'
         through:
-          description: The newest seal in that version.
+          description: The newest write in that version.
           $ref: '#/components/schemas/Count'
         total:
           description: The exact number of matches.
@@ -1540,7 +1736,14 @@ components:
       required: [id, score, row]
       properties:
         id: {type: string}
-        score: {type: number}
+        score:
+          description: >-
+            A query's scores use the version's summary of word counts, in which new words count as
+            rare. That is rebuilt when an analyzer changes, the rows grow or shrink by a twentieth,
+            or half are rewritten. In between, a write changes another row's score only by changing
+            which words that row is found to have, as when a tenth row with `cable` ends the search
+            for `table` as its typo.
+          type: number
         row: {type: object, additionalProperties: true}
         highlight:
           description: Each field as escaped HTML, with the matched words in `<mark>`.
@@ -1552,7 +1755,9 @@ components:
       required: [value, count]
       properties:
         value:
-          description: For a range, a label such as `10..50`.
+          description: >-
+            For a range, a label such as `10..50`. A date is in UTC, unless only an offset keeps its
+            year within four digits.
           $ref: '#/components/schemas/Value'
         count: {$ref: '#/components/schemas/Count'}
         gte:
@@ -1648,11 +1853,22 @@ components:
         type: {$ref: '#/components/schemas/FieldType'}
         dimensions: {description: Required for a vector., type: integer, minimum: 1, maximum: 4096}
         quantize:
-          description: Rounds a vector field's values, and its searches' targets, to 8 bits a dimension.
+          description: |
+            Rounds a vector field's values, and its searches' targets, to 8 bits a dimension.
+
+            There are 127 equal steps on either side of zero, up to the vector's largest component,
+            so a model that gives every vector one very large component loses more. Hits return the
+            rounded vectors, and scores are their cosines. To quantize an existing field, change it
+            in a draft.
           type: string
           enum: [int8]
 
-    FieldType: {type: string, enum: [text, keyword, long, double, boolean, date, vector]}
+    FieldType:
+      description: >-
+        A `long` is a 64-bit whole number, and a `double` is a finite number. A `date` is ISO 8601,
+        and is compared to the microsecond. A `vector` is an array of numbers that are not all zero.
+      type: string
+      enum: [text, keyword, long, double, boolean, date, vector]
 
     IndexRequest:
       description: A text field takes analyzer. A vector field takes m and ef_construction.
@@ -1660,6 +1876,16 @@ components:
       additionalProperties: false
       properties:
         analyzer:
+          description: |
+            Terms have at most 255 characters. Under `folded`, a part of a code finds the whole, as
+            `450` finds `KXT450`, but a lone letter does not. A size is one word, so `12 x 12` does
+            not find `12 x 16`, but `12x` finds both. Hiragana and katakana find each other.
+            Chinese, Japanese, Korean, Thai, Lao, Khmer and Burmese match by pairs of neighbouring
+            characters. Marks that make another letter, as in Russian `й`, are kept.
+
+            `english_folded` and the other languages add a Snowball stemmer to `folded`. With them,
+            a word that is typed without its accents may miss some forms. `english` is `standard`
+            with a stemmer, and without stop words and `'s`.
           type: string
           default: folded
           enum: [folded, english_folded, danish, dutch, finnish, french, german, italian,
@@ -1687,7 +1913,10 @@ components:
       required: [synonyms]
       properties:
         synonyms:
-          description: Groups of words or phrases, of which a query for one finds all. At most 50,000 characters in all.
+          description: >-
+            Groups of words or phrases, of which a query for one finds all. At most 50,000
+            characters in all. A phrase must be typed in order, and be in one field. `text` ignores
+            synonyms.
           type: array
           items: {type: array, minItems: 2, maxItems: 32, items: {type: string, maxLength: 128}}
 
@@ -1850,7 +2079,12 @@ components:
 
     Withdraw:
       type: object
-      description: Takes back all of an opaque collection's seal that is not yet served.
+      description: |
+        Takes back all of an opaque collection's seal that is not yet served.
+
+        What the seal would have removed stays. It gets 409 while a later seal names a segment that
+        this one adds or reindexes. Of the seals that a draft began with, it can withdraw only those
+        that were waiting and have no `remove` or `reindex`.
       required: [type, seal]
       properties:
         type: {const: withdraw}
@@ -1870,7 +2104,10 @@ components:
               segment: {$ref: '#/components/schemas/Count'}
               shards: {$ref: '#/components/schemas/Shards'}
         outputs: {type: array, items: {$ref: '#/components/schemas/Content'}}
-        gather: {type: boolean}
+        gather:
+          description: >-
+            Have small outputs merged again.
+          type: boolean
 
     Swap:
       type: object
@@ -1999,12 +2236,12 @@ components:
         current: {$ref: '#/components/schemas/Target'}
         next: {oneOf: [{$ref: '#/components/schemas/Target'}, {type: 'null'}]}
         saved:
-          description: The newest seal.
+          description: The newest write.
           $ref: '#/components/schemas/Count'
         state: {$ref: '#/components/schemas/State'}
         blocked: {oneOf: [{$ref: '#/components/schemas/Wait'}, {type: 'null'}]}
         lag_ms:
-          description: How long the oldest seal that is not yet in service has waited.
+          description: How long the oldest write that is not yet in service has waited.
           $ref: '#/components/schemas/Count'
         segments: {type: integer}
         bytes:
@@ -2028,7 +2265,7 @@ components:
       required:
         [name, shards, copies, current, next, saved, state, blocked, lag_ms, segments, bytes, id,
          fields, indexes, waits, retained, outdated_indexes, placement, entries, problems,
-         ignored_lines]
+         ignored_lines, tail_rows]
       properties:
         name: {$ref: '#/components/schemas/CollectionOrDraftName'}
         cell:
@@ -2039,26 +2276,34 @@ components:
         current: {$ref: '#/components/schemas/Target'}
         next: {oneOf: [{$ref: '#/components/schemas/Target'}, {type: 'null'}]}
         saved:
-          description: The newest seal.
+          description: The newest write.
           $ref: '#/components/schemas/Count'
         state: {$ref: '#/components/schemas/State'}
         blocked: {oneOf: [{$ref: '#/components/schemas/Wait'}, {type: 'null'}]}
         lag_ms:
-          description: How long the oldest seal that is not yet in service has waited.
+          description: How long the oldest write that is not yet in service has waited.
           $ref: '#/components/schemas/Count'
         sources:
           type: object
           description: The saved position of each stream.
           additionalProperties: {$ref: '#/components/schemas/Position'}
         rows:
-          description: The exact count at current. Absent while some shard has no copy that serves it.
+          description: >-
+            The exact count at current. Absent while some shard has no copy that serves it, or while
+            a draft is being filled.
+          $ref: '#/components/schemas/Count'
+        tail_rows:
+          description: The rows, patches and deletes of small writes that are in no segment yet.
           $ref: '#/components/schemas/Count'
         segments: {type: integer}
         bytes:
           description: What one copy of current counts against the nodes' budgets.
           $ref: '#/components/schemas/Count'
         ignored_lines:
-          description: The saved lines that had no effect, as far as its copies have counted them.
+          description: >-
+            The saved lines that had no effect, as far as its copies have counted them. It can miss
+            a line that a whole row replaces at once, and can fall when the coordinators' leader
+            changes.
           type: integer
         residency: {$ref: '#/components/schemas/Residency'}
         quota_bytes:
@@ -2155,7 +2400,7 @@ components:
       properties:
         version: {$ref: '#/components/schemas/Count'}
         through:
-          description: The newest seal that it holds.
+          description: The newest write that it holds.
           $ref: '#/components/schemas/Count'
 
     State:
@@ -2415,6 +2660,35 @@ components:
           required: [code, message, retryable]
           properties:
             code:
+              description: |
+                The status and meaning of each code:
+
+                - `bad_request` (400), `not_found` (404), `method_not_allowed` (405), `too_large`
+                  (413): the message says what is wrong with the request.
+                - `unauthenticated` (401), `forbidden` (403): the token is missing, unknown, or not
+                  allowed this call.
+                - `conflict` (409): a key was reused or fenced, the definition differs, a source's
+                  `after` or a publish's condition does not hold, or `min_change` names a write that
+                  a restore lost.
+                - `cursor_expired` (410): start again from the first page.
+                - `forgotten` (410): the write's numbered key is too low, and it may or may not have
+                  been saved. Go on under a new writer's name.
+                - `stale_token` (412): no attempt has taken effect in the collection that now has
+                  the name, or ever will. Send the call with the same key and the error's
+                  `write_token`.
+                - `expired_token` (412): take the new token only if no other attempt carried the old
+                  one. Otherwise the outcome is unknown.
+                - `wrong_cluster` (421): the request's Tidemark-Cluster is not this node's.
+                - `overloaded`, `backlog`, `over_quota` (429): a queue is full, too many writes
+                  wait, or the quota is reached.
+                - `internal` (500): a bug, whose cause is in the node's log.
+                - `behind` (503): the node has not reached `min_version` or `min_change`, or a draft
+                  is still being filled.
+                - `no_room` (503): the nodes lack memory.
+                - `not_leader`, `view_not_held`, `timeout`, `unavailable` (503): a process has
+                  failed or is slow.
+                - `duplicate`, `fenced`, `log_full`: these pass only between the cluster's own
+                  processes.
               type: string
               enum:
                 [bad_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
@@ -2460,8 +2734,24 @@ components:
       additionalProperties: false
       properties:
         expect_saved: {type: integer, description: The change that must be the draft's newest write.}
-        min_rows_share: {type: number, minimum: 0, description: "The least share of the collection's rows that the draft must have. The default is 0.9, and 0.5 for a collection of under 100 rows."}
-        discard_changes: {type: boolean, description: Drop what the collection acknowledged after the draft began.}
+        min_rows_share:
+          description: >-
+            The least share of the collection's rows that the draft must have. The default is 0.9,
+            and 0.5 for a collection of under 100 rows. In an opaque collection it compares bytes.
+          type: number
+          minimum: 0
+        discard_changes:
+          description: |
+            Drop what the collection acknowledged after the draft began.
+
+            A draft that follows keeps the fields and index settings that it has taken, and if it is
+            from `current`, the writes too. The revisions of rows that were deleted before the draft
+            began stay, unless the store has lost the collection's files.
+
+            A draft from `current` that a write has blocked stops following for good, even if this
+            publish is refused. It keeps all its own writes, and the collection's up to some point
+            before that write, with the stream positions of that point.
+          type: boolean
       examples: [{expect_saved: 41}]
     Published:
       type: object
@@ -2479,6 +2769,11 @@ components:
         checkpoint: {type: string}
       examples: [{checkpoint: monday}]
     CheckpointList:
+      description: >-
+        A checkpoint takes about 320 bytes of the coordinators' heap for each new object, and its
+        recent small writes until a worker has stored them. All checkpoints may take an eighth of
+        that heap. Past a quarter of that, workers move the small writes to the store, and past
+        half, the rest is shared equally among the collections.
       type: object
       required: [checkpoints]
       properties:
@@ -2493,5 +2788,9 @@ components:
               through: {type: integer, description: The newest change whose rows it has.}
               shards: {type: integer}
               segments: {type: integer}
-              bytes: {type: integer, description: What one copy would take in memory.}
+              bytes:
+                description: >-
+                  What one copy would take in memory, with any rows that were replaced and not yet
+                  compacted.
+                type: integer
               expires_in_ms: {type: [integer, 'null'], description: Null for one that is kept until it is deleted.}

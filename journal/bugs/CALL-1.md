@@ -8,6 +8,6 @@
 
 **Fix.** `ErrorCode.judgesTheCall` goes by HTTP status, so any code with a final status is fenced. That takes in `DUPLICATE`, and a 403 from the catalog.
 
-**Test.** `PassageTest.aDuplicateIsFencedLikeAnyOtherFinalReply`. Without the fix the steps were `["send 1.1", "DUPLICATE"]`, with no fence.
+**Test.** `ForwardedWriteTest.aDuplicateIsFencedLikeAnyOtherFinalReply`. Without the fix the steps were `["send 1.1", "DUPLICATE"]`, with no fence.
 
 **Cost.** A duplicate takes a log entry and two more round trips, as other final refusals do.

@@ -8,6 +8,6 @@
 
 **Fix.** The same. It covers a repeat with a key and no token too.
 
-**Test.** `UploadsTest`. It failed without the fix, as there.
+**Test.** `WriteUploadsTest`. It failed without the fix, as there.
 
 **Cost.** As there.

@@ -13,6 +13,6 @@
 | Fence after every 429. | Each refusal of an overload would add a log entry. |
 | Turn that 429 into a 503 at once. | The node would have the batch built again on the next worker. |
 
-**Test.** `UploadsTest.norForOneThatRidesInTheLog` and `CoordinatorLinkTest.anUploadedWriteWaitsForAFullQueue`. Without the fix the first saved the fenced seal, and the second saw no second attempt. It was not shown on processes.
+**Test.** `WriteUploadsTest.norForOneThatRidesInTheLog` and `CoordinatorLinkTest.anUploadedWriteWaitsForAFullQueue`. Without the fix the first saved the fenced seal, and the second saw no second attempt. It was not shown on processes.
 
 **Cost.** While the planner is overloaded, an uploaded write keeps its place in its worker for up to 10 s more.

@@ -11,7 +11,7 @@
 - A hang-up was fenced only by way of failing its attempt. If the attempt had just ended on another thread, nothing was owed yet.
 - If the fence of a final refusal got no answer, the node gave the request up without owing one.
 
-**Fix.** Before a call is admitted, each loop that has an unanswered call of that collection or its drafts polls its sockets (`UnansweredCalls`). A hang-up owes its fence at once, on its own loop, at any time from the first attempt to the reply (`Passage`). A delete by filter waits before it searches. The same script then lost 0 writes of 36.
+**Fix.** Before a call is admitted, each loop that has an unanswered call of that collection or its drafts polls its sockets (`UnansweredCalls`). A hang-up owes its fence at once, on its own loop, at any time from the first attempt to the reply (`ForwardedWrite`). A delete by filter waits before it searches. The same script then lost 0 writes of 36.
 
 | also weighed | why not |
 | --- | --- |
@@ -19,6 +19,6 @@
 | Poll every loop for every call. | It wakes idle loops, and one busy loop would hold up all collections. |
 | Move a collection's connections to one loop. | A connection serves many collections, and a busy collection would get one core. |
 
-**Test.** `HangUpTest` keeps the first call's loop busy while the second arrives, for seven pairs of calls. All seven fail without the poll, two with fences kept by name, and one without the delete's wait. `PassageTest` has the last two gaps. The nodes of all tests and of chaos now have at least two loops on any machine, and the HTTP tests' server has four.
+**Test.** `HangUpTest` keeps the first call's loop busy while the second arrives, for seven pairs of calls. All seven fail without the poll, two with fences kept by name, and one without the delete's wait. `ForwardedWriteTest` has the last two gaps. The nodes of all tests and of chaos now have at least two loops on any machine, and the HTTP tests' server has four.
 
 **Limit.** A node can wait only for a hang-up that has reached it. One that the network delivers after the next write is like [a write that a proxy holds up](CALL-9.md).

@@ -10,6 +10,6 @@ Two smaller races came out of the same reading. An attempt that started just as 
 
 **Fix.** Taking a candidate and giving a verdict are each one step under the race's lock. `Room` takes bytes only if they fit, in one atomic step.
 
-**Test.** `RaceTest.noHedgeStartsBesideARefusalThatSaysThatNothingWasSaved`, the case before it, and `RoomTest`. Each failed before the fix.
+**Test.** `RaceTest.noHedgeStartsBesideARefusalThatSaysThatNothingWasSaved`, the case before it, and `ByteBudgetTest`. Each failed before the fix.
 
 **Read without finding a fault:** the search queues and pools, the entry's gates, confirmations and pinned cursors, the finder of cells, the greeter, tokens and metrics.

@@ -4,7 +4,7 @@
 
 **Cause.** Every final refusal was fenced through the log, and the write was then sent again to find any twin that had been saved first. So a feed of bad rows used the log and the room for receipts as good rows do.
 
-**Fix.** The fence stops a twin, which could be saved once a field has been added. A request without an `Idempotency-Key` has a key that only its node knows. If that node passed it to one worker only, there is no twin, and `Passage` gives the refusal at once.
+**Fix.** The fence stops a twin, which could be saved once a field has been added. A request without an `Idempotency-Key` has a key that only its node knows. If that node passed it to one worker only, there is no twin, and `ForwardedWrite` gives the refusal at once.
 
 **What stays.** A refused write with a key of its caller's is still fenced, since another node may hold a request with that key.
 

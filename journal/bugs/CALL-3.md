@@ -8,6 +8,6 @@
 
 **Fix.** Both. A node fences [the one request](../stopping-one-request.md) that it stops waiting for, which also covers `kill -9` and older clients. Every command, as its process ends, has its clients stop renewing tokens and fence the calls under way (`WayOut`), which also covers a proxy.
 
-**Test.** `PassageTest.aNodeFencesWhatItStopsWaitingForWithATokenOrWithout` had the steps `["send 1.1", "TIMEOUT"]` without the fix. `StoppedCommandTest` saw no fence.
+**Test.** `ForwardedWriteTest.aNodeFencesWhatItStopsWaitingForWithATokenOrWithout` had the steps `["send 1.1", "TIMEOUT"]` without the fix. `StoppedCommandTest` saw no fence.
 
 **Cost.** A log entry for each request that is abandoned, a hedge that lost included. A stopped command ends up to 3 s later. Tokens on the wire carry one more number.

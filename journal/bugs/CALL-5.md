@@ -8,6 +8,6 @@
 
 **Fix.** The catalog names a fence first, with its own code and its revision. A node renews past it only if it had heard of that revision before it read the request. Never to renew would have refused a mended call for the 10 s by which a node's tokens lag.
 
-**Test.** `PassageTest.aTokenIsRenewedPastAFenceOnlyForARequestThatCameAfterIt` and `CallRulesTest.aFenceIsNamedBeforeAnyOtherCause`. With the rule taken out of `Passage`, the first had the steps `["send 1.1", "send 1.2", "saved"]`.
+**Test.** `ForwardedWriteTest.aTokenIsRenewedPastAFenceOnlyForARequestThatCameAfterIt` and `CallRulesTest.aFenceIsNamedBeforeAnyOtherCause`. With the rule taken out of `ForwardedWrite`, the first had the steps `["send 1.1", "send 1.2", "saved"]`.
 
 **Cost.** A key that is sent again without a token, through another node and within 2 s of its fence, gets one retryable 503. The wire has a new error code, which clients see as `stale_token`.

@@ -14,6 +14,6 @@
 | Fence a while after the hang-up | A timer, and the late write can come within it. |
 | Let the retry join the upload in its worker | The retry may go to another worker, or the first may be the paused one. |
 
-**Test.** `UploadsTest.theFirstIsSavedForTheSecond`, and four cases beside it in which the fence must hold. The first was refused with "the attempts with this key have been fenced" without the fix.
+**Test.** `WriteUploadsTest.theFirstIsSavedForTheSecond`, and four cases beside it in which the fence must hold. The first was refused with "the attempts with this key have been fenced" without the fix.
 
 **Cost.** Up to 16,384 notes in the leader's heap. A failover forgets them, which costs one more upload.

@@ -6,6 +6,6 @@
 
 **Cause.** A seal that names segments was treated as a compaction, and did not lift the trail off. But a compaction's outputs keep their inputs' place in the order, and a seal's go on top.
 
-**Fix.** A seal that names only the draft's own segments lifts the trail like any other (`Trails.sealing`), and so does the withdrawal of its own seal. Lifting gives the segments new ids, so the seal is saved with those. One that names a carried segment was built for the carried rows, and stays on top.
+**Fix.** A seal that names only the draft's own segments lifts the trail like any other (`CarryOver.sealing`), and so does the withdrawal of its own seal. Lifting gives the segments new ids, so the seal is saved with those. One that names a carried segment was built for the carried rows, and stays on top.
 
 **Test.** `OpaqueCompactionTest.aDraftThatReplacesItsOwnSegmentKeepsTheCollectionsLaterWritesOnTop` and the case after it, which fail without the fix.

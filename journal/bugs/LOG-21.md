@@ -8,7 +8,7 @@
 
 **Fix.** The coordinator asks two witnesses outside its directory. If either knows more, it marks the directory and stops. It does not jump on its own, because the right disk may only be unmounted. `accept-loss` always makes numbers jump.
 
-- *The store.* `Tally` counts, first in the directory and then among the group's notes: at each start, and at most once a second while the catalog changes. A restarted coordinator already answered no call until it had read those notes. Now it also tells no node anything until then, and a count below the store's stops it.
+- *The store.* `DirectoryGeneration` counts, first in the directory and then among the group's notes: at each start, and at most once a second while the catalog changes. A restarted coordinator already answered no call until it had read those notes. Now it also tells no node anything until then, and a count below the store's stops it.
 - *The nodes.* Until its first report, a node has been told nothing by this process. So it must know no version or term past the catalog that the process began with, but for [one next](LOG-29.md).
 
 The first fix had only the nodes. We had reasoned that a small write leaves no trace outside the log, so that the store could not help. But the store need not know what was lost. One note that is later than the copy is enough.
@@ -23,7 +23,7 @@ The first fix had only the nodes. We had reasoned that a small write leaves no t
 
 **What nothing shows.** [Skipping numbers](#the-lighter-skip) and [holding deletes back](LOG-32.md) cover the rest. A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. A copy that knows of no mark is caught only by a later look if it predates the first worker, or if its first look is at a bare mount point. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
 
-**Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. `TallyTest` has repeated starts, a damaged file, a full store, and one that deletes nothing, which is given no more once it has 500 notes. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
+**Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. `DirectoryGenerationTest` has repeated starts, a damaged file, a full store, and one that deletes nothing, which is given no more once it has 500 notes. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
 
 **Cost.** While its catalog changes, a lone coordinator syncs one small file a second, and a node or worker puts, deletes and lists in the store for it. No change waits for that. Nodes load nothing from a restarted one until the store can be read, as with a group that has restarted. A copy that lacks nothing is refused too if the coordinator has run since.
 

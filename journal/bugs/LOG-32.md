@@ -14,6 +14,6 @@
 | Keep files for some seconds more. | The tally can be late by any time. |
 | Hold back the message that orders a delete. | Each held job takes one of a worker's quick slots, and counts as lost after 3 s. |
 
-**Tests.** `OldCopyTest` used to forge the copy's tally, which no real copy can have. It now breaks the exchange of notes while the rest of the store works. `aCopyThatNothingShowsStillFindsItsSegmentsAndItsStamp` drops the collection meanwhile, and waits for three new stamps. `TallyTest` and `StoreClaimTest` have the parts.
+**Tests.** `OldCopyTest` used to forge the copy's tally, which no real copy can have. It now breaks the exchange of notes while the rest of the store works. `aCopyThatNothingShowsStillFindsItsSegmentsAndItsStamp` drops the collection meanwhile, and waits for three new stamps. `DirectoryGenerationTest` and `StoreClaimTest` have the parts.
 
-**Cost.** A lone coordinator frees files up to a second later. Each worker leaves one more stamp in the store. A store that can be read but refuses the note holds no delete back, since it may be full, so there the fault remains, and `TallyTest` has its expected failure. Only a delete can make room for the note that the delete would wait for. A copy that is refused, and started with `accept-loss`, can name deleted files as it always could.
+**Cost.** A lone coordinator frees files up to a second later. Each worker leaves one more stamp in the store. A store that can be read but refuses the note holds no delete back, since it may be full, so there the fault remains, and `DirectoryGenerationTest` has its expected failure. Only a delete can make room for the note that the delete would wait for. A copy that is refused, and started with `accept-loss`, can name deleted files as it always could.

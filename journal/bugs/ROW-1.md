@@ -10,6 +10,6 @@
 
 A copy that 0.4.0 began may have judged some lines already. Its trail lacks the mark `inFormat4`, and its publish gets 409 if it changes a type and the trail has an edit.
 
-**Tests.** `RetypedDraftTest.aCopyEndsWithTheRowsOfItsCollection` printed `expected: {"kept"=3L, "later"=1L, "patched"=2L} but was: {"gone"=1L, "kept"=4L, "later"=1L, "patched"=1L}`. Its two cases of a dropped field and a text field got a needless 409. `aDeleteThatWouldMeanSomethingElseRefusesThePublish` printed `Expecting code to raise a throwable`. `TrailEditTest` has the draft of 0.4.0.
+**Tests.** `RetypedDraftTest.aCopyEndsWithTheRowsOfItsCollection` printed `expected: {"kept"=3L, "later"=1L, "patched"=2L} but was: {"gone"=1L, "kept"=4L, "later"=1L, "patched"=1L}`. Its two cases of a dropped field and a text field got a needless 409. `aDeleteThatWouldMeanSomethingElseRefusesThePublish` printed `Expecting code to raise a throwable`. `SinceForkEditTest` has the draft of 0.4.0.
 
 **Cost.** Such a copy needs a job that reads the collection's rows for each run of patches, as a draft with its own writes always did. A draft with its own rows gets 409 after a delete by filter on a field that it turns from a date into a keyword, or the reverse. The trail has a new field in log format 4.

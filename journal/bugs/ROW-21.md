@@ -8,6 +8,6 @@
 
 **Fix.** Any draft of 0.4.0 that changes a type gets 409 after a delete by filter.
 
-**Test.** `TrailEditTest.aWidenedDraftOf040IsRefusedOnceItHasRunADeleteByFilter` printed `Expecting Optional to contain a value but it was empty`.
+**Test.** `SinceForkEditTest.aWidenedDraftOf040IsRefusedOnceItHasRunADeleteByFilter` printed `Expecting Optional to contain a value but it was empty`.
 
 **Cost.** Such a draft must be made again, even if the filter was on another field.

@@ -8,6 +8,6 @@
 
 **Fix.** A copy with no writes of its own always takes a delete by filter by its outcome, which is deletes with no filter. The tester's script then ended with the nodes 1.6% full.
 
-**Test.** `TrailEditTest.aCopyNeverTakesTheLinesOfADeleteByFilter` found a seal of kind `FOLLOWED`, or the collection's own segment, where it expects `CARRIED`.
+**Test.** `SinceForkEditTest.aCopyNeverTakesTheLinesOfADeleteByFilter` found a seal of kind `FOLLOWED`, or the collection's own segment, where it expects `CARRIED`.
 
 **Cost.** Each such delete needs a job that reads the collection's rows in the shards that it touches.

@@ -13,6 +13,6 @@ Reading for the same mistake found two more, in which the age at the publish sto
 - A revision whose day was over by the publish was not laid on an empty draft, although a row that was written again in time had kept it for good.
 - A delete by filter gave the draft a dated revision without its date, so the draft ignored a later write that the collection took.
 
-**Tests.** `ExpiryBesideDraftsTest`, and `TrailEditTest.anOldCopyTakesAnEditsOutcome`. The first's `aRowThatWasMadeAgainAfterItsRevisionMayHaveExpiredIsNotDropped` takes the place of the test that was expected to fail, which asked for the row and allowed no refusal. Without the fix it raised nothing, 15 of 150 seeds gave a copy other rows than its collection, and the cases of the two other mistakes found a stale row and none.
+**Tests.** `ExpiryBesideDraftsTest`, and `SinceForkEditTest.anOldCopyTakesAnEditsOutcome`. The first's `aRowThatWasMadeAgainAfterItsRevisionMayHaveExpiredIsNotDropped` takes the place of the test that was expected to fail, which asked for the row and allowed no refusal. Without the fix it raised nothing, 15 of 150 seeds gave a copy other rows than its collection, and the cases of the two other mistakes found a stale row and none.
 
 **Cost.** Such a publish is refused even if the collection did ignore the write, and a following draft stops there. A draft that is under half a day old is refused only if it follows, and a row was deleted again just as its old revision ran out. A delete without a revision has no time, so it counts from the id's last write with one. An old copy needs a job for each run of edits. The trail has one more field, in log format 4.

@@ -4,7 +4,7 @@
 
 **How it showed.** The collection got a delete by filter every second. A draft of 3 million rows was published after 50 s. One of 8 million was not in 150 s, nor in the 90 s after the deletes had stopped. Nothing was lost. Each is one run, on a busy machine.
 
-**Cause.** A delete by filter runs again on the draft, by a job that reads all its rows. Once a publish had begun, each later delete got a job of its own, and those run one at a time. So deletes that came faster than one job took left it ever further behind. The lead had guessed only at the job's length.
+**Cause.** A delete by filter runs again on the draft, by a job that reads all its rows. Once a publish had begun, each later delete got a job of its own, and those run one at a time. So deletes that came faster than one job took left it ever further behind. We had guessed only at the job's length.
 
 **Fix.** While such a job waits, the trail is not carried past another delete by filter, so all that come meanwhile share the next job. A publish may hold writers back in that time, and goes by the last such job's length, not by that of a quick one for patches. It holds nobody for a job that is known to take over 10 s.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `up` and `/readyz` said only that the member had once passed its gate.
 
-**Fix.** The leader's polls carry the index that it has applied. A member that has not applied what the leader had 5 s ago is not ready, warns, and counts as down (`Arrears`). The rule asks for no reason, so it covers a hung sync, a snapshot that does not arrive and a stuck apply thread alike.
+**Fix.** The leader's polls carry the index that it has applied. A member that has not applied what the leader had 5 s ago is not ready, warns, and counts as down (`ApplyLag`). The rule asks for no reason, so it covers a hung sync, a snapshot that does not arrive and a stuck apply thread alike.
 
 We passed over timing the follower's syncs, which sees one cause only, and judging by the leader's match index, which leaves the follower's own `/readyz` wrong.
 

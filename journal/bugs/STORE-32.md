@@ -13,7 +13,7 @@
 | question | by name |
 | --- | --- |
 | Is this the marked place? | `MarkFinder` leaves the mark's key in a file with a fixed name. The mark itself is still read. |
-| Is the store's tally higher? | `TallyLadder` keeps each binary prefix of the count as a note. A higher count has one of at most 48 names that follow from the reader's own. |
+| Is the store's tally higher? | `GenerationLadder` keeps each binary prefix of the count as a note. A higher count has one of at most 48 names that follow from the reader's own. |
 | Has a member been replaced? | `SeatNotes` keeps a note for each member that is seated, and one for each that has left. A new member holds nothing until its predecessors have theirs. |
 
 Each falls back on a listing if its notes are missing, and then writes them. So a store of 0.5.0 is listed once, and no guard rests on an upgrade having run.
@@ -28,6 +28,6 @@ Each falls back on a listing if its notes are missing, and then writes them. So 
 
 Outdated tallies are deleted in an exchange of their own, after the store has confirmed the new one. In one exchange, a dead coordinator's last request could add a high note just after the next start had read that name, and delete a low one just before.
 
-**Tests.** `TallyTest`, `SeatNotesTest` and `SlowListingsTest` start on a store that answers no listing, and refuse old copies there.
+**Tests.** `DirectoryGenerationTest`, `SeatNotesTest` and `SlowListingsTest` start on a store that answers no listing, and refuse old copies there.
 
 **Cost.** Up to 49 reads at a lone coordinator's start and every five minutes, and a few more for each tally. The store keeps a note for each set bit of the count. One who deletes some of those by hand, with the coordinator down, can hide a later count, as deleting the one note did.

@@ -8,6 +8,6 @@
 
 **Fix.** Its publish gets 409 unless it has the collection's index settings and later fields. It cannot tell a setting that it chose from one that it missed, so both are refused.
 
-**Test.** `TrailEditTest.aCopyOf030IsRefusedOnceItsIndexesAreNotItsCollections` printed `Expecting Optional to contain a value but it was empty`.
+**Test.** `SinceForkEditTest.aCopyOf030IsRefusedOnceItsIndexesAreNotItsCollections` printed `Expecting Optional to contain a value but it was empty`.
 
 **Cost.** A draft that 0.3.0 made to change an analyzer must be made again, or published with `discard_changes`.

@@ -2,7 +2,7 @@
  * A publish of a draft that began empty, beside a stream of writes.
  *
  * There is one row. A put makes it, a delete removes it, and a patch changes it if it exists. Its
- * value is a bit for each write that went into it. The draft's trail notes the collection's writes,
+ * value is a bit for each write that went into it. The draft notes the collection's later writes,
  * and is laid on the draft's own row for a publish, which may then be refused and tried again. A
  * rollback can come at any time before the publish. The published row may be lost from the store
  * until a node has it, and a node may lose it until it is served. The switch is then rolled back.
@@ -24,7 +24,7 @@
 byte live;                      /* the collection's row */
 byte writes;                    /* how many numbers have been given out */
 
-/* The trail, and whether each of its writes took effect in the collection. */
+/* The writes since the fork, and whether each took effect in the collection. */
 byte kinds[WRITES], numbers[WRITES], noted;
 bool effective[WRITES];
 
@@ -50,7 +50,7 @@ bool writtenBehind;
 #define LIFTS overlaid
 #endif
 
-#ifdef WITHOUT_WHOLE_TRAIL
+#ifdef WITHOUT_WHOLE_CARRY
 #define CAUGHT_UP true
 #else
 #define CAUGHT_UP (carried == noted)

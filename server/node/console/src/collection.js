@@ -1,7 +1,7 @@
 /** @import { CollectionStatus, Schemas } from "tidemark-client" */
 import { h } from "./dom.js";
 import { KINDS, stateBadge } from "./health.js";
-import { badge, bytes, count, duration, facts, quiet, size, words } from "./parts.js";
+import { badge, bytes, count, counted, duration, facts, quiet, size, words } from "./parts.js";
 import { shardsView } from "./shards.js";
 
 const MAX_WAITS = 6;
@@ -29,20 +29,25 @@ export function collectionView(status, doubt) {
   const { current, next, recent_freshness: recent } = status;
   const delays = status.waits.filter((wait) => wait.cause !== "pin");
   const outdated =
-    status.outdated_indexes > 0 ? ` · ${count(status.outdated_indexes)} indexes to rebuild` : "";
+    status.outdated_indexes > 0
+      ? ` · ${counted(status.outdated_indexes, "index", "indexes")} to rebuild`
+      : "";
   return [
     h(
       "div",
       { class: "title" },
       h("h2", {}, status.name),
       doubt ? [badge("warning", "unknown"), quiet(`${doubt}. As last seen:`)] : stateBadge(status),
-      quiet(`${status.shards} shards × ${status.copies} · ${size(status)} a copy${outdated}`),
+      quiet(
+        `${counted(status.shards, "shard")} × ${status.copies} · ${size(status)} a copy${outdated}`,
+      ),
       ...(status.residency === "on_demand" ? [quiet("on demand")] : []),
     ),
     facts([
       ["Current", `${current.version}, through ${current.through}`, "current"],
       ["Next", next ? `${next.version}, through ${next.through}` : "none", next !== null && "next"],
       ["Saved", `${status.saved}`],
+      ["Tail", status.tail_rows > 0 ? counted(status.tail_rows, "row") : "empty"],
       ["Lag", status.lag_ms > 0 ? duration(status.lag_ms) : "none"],
       ["Freshness p99", recent && recent.seals > 0 ? duration(recent.p99_ms) : "–"],
       ["Ignored lines", count(status.ignored_lines)],

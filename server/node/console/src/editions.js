@@ -1,7 +1,7 @@
 /** @import { Schemas } from "tidemark-client" */
 import { h } from "./dom.js";
 import { stateBadge } from "./health.js";
-import { bytes, duration, linkTo, quiet } from "./parts.js";
+import { bytes, counted, duration, linkTo, quiet } from "./parts.js";
 
 /** Every publish leaves one. The named ones are few, and are all shown. */
 const MAX_AUTOMATIC = 5;
@@ -32,7 +32,7 @@ export function editionsView(drafts, checkpoints) {
           h("p", {}, linkTo(draft.name, draft.name), " ", stateBadge(draft)),
           quiet(
             draft.blocked?.message ??
-              `${draft.shards} shards · ${bytes(draft.bytes)} · saved ${draft.saved}, served ${draft.current.through}`,
+              `${counted(draft.shards, "shard")} · ${bytes(draft.bytes)} · saved ${draft.saved}, served ${draft.current.through}`,
           ),
         ),
       ),

@@ -1,7 +1,7 @@
 /** @import { Schemas } from "tidemark-client" */
 /** @typedef {Schemas["NodeStatus"]} NodeStatus */
 import { h } from "./dom.js";
-import { badge, byName, bytes, legend, quiet } from "./parts.js";
+import { badge, byName, bytes, counted, legend, quiet } from "./parts.js";
 
 const USES = /** @type {const} */ (["current", "next", "staged", "superseded"]);
 
@@ -35,7 +35,7 @@ export function nodesView(nodes, filter) {
 /** @param {NodeStatus} node */
 function card(node) {
   const used = USES.filter((use) => node[`${use}_bytes`] > 0);
-  const about = `${node.url}\nmachine ${node.machine}, zone ${node.zone}\n${node.copies} copies, load ${Math.round(node.load * 100)}%`;
+  const about = `${node.url}\nmachine ${node.machine}, zone ${node.zone}\n${counted(node.copies, "copy", "copies")}, load ${Math.round(node.load * 100)}%`;
   return h(
     "li",
     { title: about },

@@ -3,6 +3,13 @@ import { h } from "./dom.js";
 /** @param {number} value */
 export const count = (value) => value.toLocaleString("en");
 
+/**
+ * @param {number} value
+ * @param {string} one
+ */
+export const counted = (value, one, many = `${one}s`) =>
+  `${count(value)} ${value === 1 ? one : many}`;
+
 /** @param {number} value */
 export function bytes(value) {
   const power = Math.min(Math.floor(Math.log2(Math.max(value, 1)) / 10), 4);

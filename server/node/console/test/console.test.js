@@ -47,6 +47,20 @@ test("it follows a collection as versions go by, and names who holds the barrier
   await page.screenshot({ path: "screenshots/barrier.png", fullPage: true });
 });
 
+test("it counts the rows of a tail, which stay there while no worker runs", async (t) => {
+  await client.create("notes", { shards: 1, fields: { title: "keyword" } });
+  t.after(() => client.drop("notes"));
+  for (const { pid } of cluster.workers) {
+    process.kill(pid, "SIGSTOP");
+    t.after(() => process.kill(pid, "SIGCONT"));
+  }
+  await client.write("notes", products(3));
+  const page = await strictPage(t, browser, url);
+  await page.goto("/#notes");
+  await page.locator(".facts div", { hasText: /^Tail3 rows$/ }).waitFor();
+  await page.getByText("1 shard × 2").waitFor();
+});
+
 test("it shows a collection's fields and rows, and searches them as one types", async (t) => {
   const markup = "<img src=x onerror=alert(1)> &amp; Cordless drill";
   await client.create("tools", { fields: { title: "text", price: "double" } });

@@ -126,20 +126,42 @@ test("writes that fail because no node can reach the worker are shown", async (t
   await page.locator("#cluster div", { hasText: /^Refusing writes0$/ }).waitFor();
 });
 
+/**
+ * Waits until one of them starts a planner, and returns a time at which none had yet.
+ *
+ * @param {{url: string}[]} followers
+ * @param {() => void} depose
+ */
+async function timeBeforeTakeOver(followers, depose) {
+  const starts = async () => {
+    const pages = followers.map(async (each) => (await fetch(`${each.url}/metrics`)).text());
+    const all = (await Promise.all(pages)).join("");
+    return `${all.match(/^tidemark_coordinator_planner_starts_total .*/gm)}`;
+  };
+  let lastIdleAt = performance.now();
+  const before = await starts();
+  depose();
+  for (let at = performance.now(); (await starts()) === before; at = performance.now()) {
+    lastIdleAt = at;
+  }
+  return lastIdleAt;
+}
+
 test("a new leader does not say that the nodes are down", async () => {
   const before = await (await fetch(`${url}/v1/cluster`)).json();
   const leader = cluster.coordinators.find(({ id }) => id === before.leader);
   assert.ok(leader);
-  const killedAt = performance.now();
-  process.kill(leader.pid, "SIGKILL");
+  const followers = cluster.coordinators.filter((each) => each !== leader);
+  const takeOver = timeBeforeTakeOver(followers, () => process.kill(leader.pid, "SIGKILL"));
   /** @type {{error?: object, term: number, nodes_up: number, workers: number, blocked: number}} */
   let now;
   do now = await (await fetch(`${url}/v1/cluster`)).json();
   while (now.error || now.term === before.term);
   // A node that has not reported to it within 1.5 s is rightly called down, until it does.
-  const late = performance.now() - killedAt >= 1500;
+  const answeredAt = performance.now();
+  const late = answeredAt - (await takeOver) >= 1500;
   const healthy = () => now.nodes_up === 2 && now.workers === 1 && now.blocked === 0;
-  while (late && !healthy() && performance.now() - killedAt < 120_000) {
+  while (late && !healthy() && performance.now() - answeredAt < 120_000) {
     now = await (await fetch(`${url}/v1/cluster`)).json();
   }
   assert.deepEqual([now.nodes_up, now.workers, now.blocked], [2, 1, 0]);

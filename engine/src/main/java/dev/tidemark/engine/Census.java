@@ -37,7 +37,7 @@ public record Census(
     return (float) StrictMath.log(1 + (rows - some + 0.5) / (some + 0.5));
   }
 
-  static Census sum(List<Census> parts, Query query) {
+  public static Census sum(List<Census> parts, Query query) {
     long rows = 0;
     var withWord = new ArrayList<Long>();
     var byLevel = new ArrayList<Long>();
@@ -67,7 +67,7 @@ public record Census(
   }
 
   /** The level that a query {@link Query#settles settles} on, or {@link #NO_LEVEL}. */
-  int settledLevel(Query query) {
+  public int settledLevel(Query query) {
     long sum = 0;
     for (int level = 0; level < byLevel.size(); level++) {
       sum += byLevel.get(level);

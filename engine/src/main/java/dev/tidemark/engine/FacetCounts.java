@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.FacetCount;
+import dev.tidemark.engine.search.ValueCounts;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
@@ -96,7 +97,7 @@ public final class FacetCounts {
     }
   }
 
-  void addAll(FacetCounts other) {
+  public void addAll(FacetCounts other) {
     room.passed |= other.room.passed;
     for (int entry = 0;
         !room.passed && entry < other.values.end();

@@ -45,7 +45,7 @@ public final class FacetPlan {
     return field;
   }
 
-  String name() {
+  public String name() {
     return facet.name();
   }
 
@@ -90,7 +90,7 @@ public final class FacetPlan {
   }
 
   /** All its ranges in order, or else its {@code size} most frequent values. */
-  List<FacetCount> answer(FacetCounts counts, int size) {
+  public List<FacetCount> answer(FacetCounts counts, int size) {
     if (bounds.isEmpty()) {
       return counts.top(field.type(), size);
     }

@@ -46,7 +46,7 @@ public final class Groups {
     alone++;
   }
 
-  void addAll(Groups other) {
+  public void addAll(Groups other) {
     alone += other.alone;
     for (LongCursor each : other.values) {
       add(each.value);
@@ -54,7 +54,7 @@ public final class Groups {
   }
 
   /** Null if there are too many. */
-  @Nullable Long count() {
+  public @Nullable Long count() {
     return isPastLimit() ? null : alone + values.size();
   }
 

@@ -1,7 +1,12 @@
 package dev.tidemark.engine;
 
-import dev.tidemark.engine.IdWalk.Entry;
-import dev.tidemark.engine.Marks.Draft;
+import dev.tidemark.engine.history.IdRange;
+import dev.tidemark.engine.history.IdWalk;
+import dev.tidemark.engine.history.IdWalk.Entry;
+import dev.tidemark.engine.patch.Marks;
+import dev.tidemark.engine.patch.Marks.Draft;
+import dev.tidemark.engine.patch.PatchedRows;
+import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.Piece;
@@ -105,6 +110,7 @@ public final class LiveRows {
       (adrift.contains(shard) ? leads : rest).addAll(PieceRows.having(shard, own));
       IdWalk walk = walk(shard, leads, rest);
       walk.passOver(hidingStepsThrough(known.carriedOutThrough(shard, drafts), shard, drafts));
+      walk.askLast(rows -> isOfSmallWrites(rows.piece()), patches::needsNoEarlierSteps);
       while (walk.next()) {
         hideAllButOutcome(walk, drafts, patches);
       }
@@ -208,8 +214,9 @@ public final class LiveRows {
   }
 
   /**
-   * The seal through which the steps in a shard's new tail parts only repeat those of parts that
-   * have gone. It is 0 if a live row has gone too, since that may now be among the steps.
+   * The seal through which the steps in a shard's new tail parts and patch segments only repeat
+   * those of others that have gone. It is 0 if a live row has gone too, since that may now be among
+   * the steps.
    */
   private long carriedOutThrough(int shard, Map<Long, Draft> now) {
     long through = 0;
@@ -218,13 +225,17 @@ public final class LiveRows {
       Draft kept = now.get(piece.id());
       if (piece.shards().contains(shard)
           && (kept == null || !kept.rows.piece().shards().contains(shard))) {
-        if (old.liveIn(shard) > 0 || !TailParts.is(piece)) {
+        if (old.liveIn(shard) > 0 || !isOfSmallWrites(piece)) {
           return 0;
         }
-        through = Math.max(through, piece.segment().change());
+        through = Math.max(through, old.newestSeal());
       }
     }
     return through;
+  }
+
+  private static boolean isOfSmallWrites(Piece piece) {
+    return TailParts.is(piece) || piece.content().isOfPatches();
   }
 
   /** Hides such steps without a look at their ids' other rows, and says which they are. */
@@ -233,7 +244,9 @@ public final class LiveRows {
     return entry -> {
       Piece piece = entry.rows().piece();
       boolean known =
-          entry.seal() <= seal && entry.mark().kind() == RowMark.Kind.STEPS && TailParts.is(piece);
+          entry.seal() <= seal
+              && entry.mark().kind() == RowMark.Kind.STEPS
+              && isOfSmallWrites(piece);
       if (known) {
         Objects.requireNonNull(drafts.get(piece.id())).setHidden(shard, entry.row(), true);
       }
@@ -262,7 +275,8 @@ public final class LiveRows {
   /** A piece whose range of ids meets no other's need not even be read. */
   private static void leaveOutLonePieces(
       int shard, List<PieceRows> leading, List<PieceRows> others) {
-    if (leading.stream().allMatch(rows -> rows.rowsIn(shard) < IdRange.LEAST_ROWS)) {
+    if (leading.stream()
+        .allMatch(rows -> rows.rowsIn(shard) < IdRange.LEAST_ROWS || !isWhole(rows))) {
       return;
     }
     List<IdRange> ranges =

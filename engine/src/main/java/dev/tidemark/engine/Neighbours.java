@@ -60,7 +60,7 @@ public record Neighbours(List<Neighbour> ofAll, List<Neighbour> passing) {
   }
 
   /** By id, how many of the passing rows are nearer. */
-  Map<String, Integer> places() {
+  public Map<String, Integer> places() {
     var places = new HashMap<String, Integer>();
     for (List<Neighbour> list : List.of(ofAll, passing)) {
       for (Neighbour each : list) {

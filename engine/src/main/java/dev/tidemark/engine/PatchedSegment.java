@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.engine.patch.PatchedRows;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
@@ -38,11 +39,11 @@ public record PatchedSegment(
     return rows().piece();
   }
 
-  PieceRows rows() {
+  public PieceRows rows() {
     return opened.rows();
   }
 
-  long id() {
+  public long id() {
     return rows().piece().id();
   }
 

@@ -13,16 +13,16 @@ public record PieceRows(Piece piece, RowTable table) {
     return isSeal() ? piece.segment().change() : table.seal(row);
   }
 
-  long newestSeal() {
+  public long newestSeal() {
     return isSeal() ? piece.segment().change() : table.newestSeal();
   }
 
-  int rowsIn(int shard) {
+  public int rowsIn(int shard) {
     return table.start(shard + 1) - table.start(shard);
   }
 
   /** A row with its seal number, to be written into another segment. */
-  SealedRow read(int shard, int row, byte[] id, RowParser parser) {
+  public SealedRow read(int shard, int row, byte[] id, RowParser parser) {
     return new SealedRow(
         shard,
         id,
@@ -33,7 +33,7 @@ public record PieceRows(Piece piece, RowTable table) {
   }
 
   /** A new list of those pieces that have a shard. */
-  static List<PieceRows> having(int shard, List<PieceRows> pieces) {
+  public static List<PieceRows> having(int shard, List<PieceRows> pieces) {
     var found = new ArrayList<PieceRows>();
     for (PieceRows rows : pieces) {
       if (rows.piece.shards().contains(shard)) {

@@ -6,6 +6,8 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.VectorQuery;
+import dev.tidemark.engine.search.CursorText;
+import dev.tidemark.engine.search.Merge;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.ShardSet;
@@ -90,7 +92,7 @@ public final class Query {
   }
 
   /** The same search in a later round. */
-  Query loosened(Loosening next) {
+  public Query loosened(Loosening next) {
     return new Query(spec, request, next);
   }
 
@@ -143,7 +145,7 @@ public final class Query {
   /**
    * How many near rows a hybrid search has, and how many of the best by words it fuses them with.
    */
-  int fusedRows() {
+  public int fusedRows() {
     return vector().nearest() == 0 ? USUAL_FUSED_ROWS : vector().nearest();
   }
 
@@ -252,7 +254,7 @@ public final class Query {
   }
 
   /** What the next round goes by, which is its own {@link #loosening} if this one is the last. */
-  Loosening nextRound(List<Census> parts) {
+  public Loosening nextRound(List<Census> parts) {
     return loosens() ? loosening.next(this, Census.sum(parts, this)) : loosening;
   }
 

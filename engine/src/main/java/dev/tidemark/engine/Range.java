@@ -19,7 +19,7 @@ public record Range(byte @Nullable [] min, byte @Nullable [] max) {
         Arrays.compareUnsigned(max, other.max) >= 0 ? max : other.max);
   }
 
-  Stats toStats(FieldType type) {
+  public Stats toStats(FieldType type) {
     return min == null || max == null
         ? new Stats(null, null)
         : new Stats(SortableBytes.value(type, min), SortableBytes.value(type, max));

@@ -2,6 +2,9 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
+import dev.tidemark.engine.history.LastRevision;
+import dev.tidemark.engine.history.RowHistory;
+import dev.tidemark.engine.history.WriteStep;
 import dev.tidemark.model.BuildRules;
 import java.util.List;
 
@@ -14,7 +17,7 @@ import java.util.List;
 public record RowMark(Kind kind, long revision, long epoch) {
   public static final RowMark PLAIN = new RowMark(Kind.PLAIN, Edit.NO_REVISION, 0);
 
-  static final RowMark REWRITTEN = new RowMark(Kind.REWRITTEN, Edit.NO_REVISION, 0);
+  public static final RowMark REWRITTEN = new RowMark(Kind.REWRITTEN, Edit.NO_REVISION, 0);
 
   /** Objects store their {@link #code}s, so new kinds go at the end. */
   public enum Kind {
@@ -28,8 +31,8 @@ public record RowMark(Kind kind, long revision, long epoch) {
      */
     SETTLED,
     /**
-     * Not a row, but a list of {@link Step}s that need earlier rows to be carried out. Its seal is
-     * that of the last, and its epoch the latest that any was written in.
+     * Not a row, but a list of {@link WriteStep}s that need earlier rows to be carried out. Its
+     * seal is that of the last, and its epoch the latest that any was written in.
      */
     STEPS,
     /** A settled delete whose revision has had its day. A plain write still inherits that. */
@@ -51,13 +54,13 @@ public record RowMark(Kind kind, long revision, long epoch) {
   }
 
   /** Of a line that was written at a {@link BuildRules#age}. */
-  static RowMark of(Row line, long age) {
+  public static RowMark of(Row line, long age) {
     long revision = line.edit().revision();
     return revision == Edit.NO_REVISION ? PLAIN : new RowMark(Kind.REVISED, revision, age);
   }
 
   /** Whether it stands for all writes of the id up to its seal. */
-  boolean isSettled() {
+  public boolean isSettled() {
     return kind == Kind.SETTLED || isExpiring();
   }
 
@@ -66,7 +69,7 @@ public record RowMark(Kind kind, long revision, long epoch) {
     return kind == Kind.EXPIRED || kind == Kind.INHERITED;
   }
 
-  boolean isSettledRevision() {
+  public boolean isSettledRevision() {
     return isSettled() && revision != Edit.NO_REVISION;
   }
 

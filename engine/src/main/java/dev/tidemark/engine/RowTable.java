@@ -28,6 +28,13 @@ public interface RowTable {
     return find(shard, id);
   }
 
+  /** As {@link #find}, for each of several ids that lie far apart. */
+  default int[] findEach(int shard, byte[][] ids) {
+    var rows = new int[ids.length];
+    Arrays.setAll(rows, at -> find(shard, ids[at]));
+    return rows;
+  }
+
   /**
    * Rules out ids more cheaply than {@link #find} does. It writes the index of each hash that the
    * shard may have into {@code maybe}, and returns how many there are.

@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.RowFields;
+import dev.tidemark.engine.history.WriteStep;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,7 +26,7 @@ public record SealedRow(
   public static final Comparator<SealedRow> ORDER =
       (a, b) -> a.shard != b.shard ? a.shard - b.shard : Arrays.compareUnsigned(a.id, b.id);
 
-  static final byte[] NOTHING = {};
+  public static final byte[] NOTHING = {};
 
   /** Whether it has nothing to search. */
   public boolean isDelete() {
@@ -37,12 +38,12 @@ public record SealedRow(
     return mark.kind() == RowMark.Kind.REWRITTEN
         || mark.isExpiring()
         || (steps.length > 0
-            && Step.unpack(steps, seal).stream()
+            && WriteStep.unpack(steps, seal).stream()
                 .anyMatch(
                     step ->
                         step.asWritten()
                             || step.mark().isExpiring()
-                            || step.bound() == Step.Bound.SHORTEST));
+                            || step.bound() == WriteStep.Bound.SHORTEST));
   }
 
   /** As {@link RowFields#json}, and empty for a delete. */

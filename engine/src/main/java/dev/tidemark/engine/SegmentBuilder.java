@@ -2,32 +2,36 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Row;
-import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
+import dev.tidemark.engine.build.ChangeVerifier;
+import dev.tidemark.engine.build.PatchSegments;
+import dev.tidemark.engine.build.SealRows;
+import dev.tidemark.engine.build.SegmentCutter;
+import dev.tidemark.engine.build.SegmentWriter;
+import dev.tidemark.engine.history.RepeatedSteps;
+import dev.tidemark.engine.merge.RowMerge;
+import dev.tidemark.engine.parallel.WriteCores;
+import dev.tidemark.engine.replay.FilterFold;
+import dev.tidemark.engine.replay.RowConverter;
+import dev.tidemark.engine.tail.TailRows;
+import dev.tidemark.engine.values.FieldValues;
+import dev.tidemark.engine.values.RawBytes;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.Field;
-import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +52,7 @@ public final class SegmentBuilder {
   private final Scratch scratch;
   private final BuildRules rules;
   private final CollectionSpec spec;
-  private final boolean shortLived;
+  private final SegmentWriter writer;
 
   /** It builds on the heap. */
   public SegmentBuilder(Engine engine, BuildRules rules) {
@@ -69,8 +73,7 @@ public final class SegmentBuilder {
   }
 
   private SegmentBuilder(Engine engine, BuildRules rules, Scratch scratch, boolean shortLived) {
-    this.shortLived = shortLived;
-    engine.requireFor(rules.spec());
+    this.writer = new SegmentWriter(engine, rules.spec(), scratch, shortLived);
     this.engine = engine;
     this.rules = rules;
     this.scratch = scratch;
@@ -88,7 +91,7 @@ public final class SegmentBuilder {
   /** The segments of a {@link Change.Seal}. The lines of one id take effect in their order. */
   public List<BuiltSegment> seal(List<Row> batch) {
     batch.forEach(row -> requireTaken(engine, row));
-    return Parts.ofWrite(
+    return WriteCores.ofWrite(
         batch.size(),
         () -> {
           List<SealedRow> rows =
@@ -96,11 +99,11 @@ public final class SegmentBuilder {
           // A delete by filter stores its filter once. Counted for each row, a long one had the
           // seal cut into a hundred segments, each with a copy (RewriteSizeTest).
           return sealApart(
-              rows, RepeatedSteps.areAll(rows) ? row -> row.id().length : SegmentBuilder::rawBytes);
+              rows, RepeatedSteps.areAll(rows) ? row -> row.id().length : RawBytes::of);
         });
   }
 
-  static void requireTaken(Engine engine, Row row) {
+  public static void requireTaken(Engine engine, Row row) {
     if (!engine.takesEdits() && !row.edit().isNone()) {
       throw Checks.bad("the engine " + engine.name() + " takes only whole rows and deletes");
     }
@@ -108,7 +111,7 @@ public final class SegmentBuilder {
 
   /** The outputs of a {@link Change.Flush}. */
   public List<BuiltSegment> flush(List<TailEntry> entries) {
-    return sealApart(TailRows.of(engine, spec, entries), SegmentBuilder::rawBytes);
+    return sealApart(TailRows.of(engine, spec, entries), RawBytes::of);
   }
 
   private List<BuiltSegment> sealApart(List<SealedRow> rows, ToLongFunction<SealedRow> size) {
@@ -149,7 +152,7 @@ public final class SegmentBuilder {
       }
     }
     int middle = SealRows.shardNearMiddle(rows);
-    return Parts.map(
+    return WriteCores.map(
             bytes <= MOST_BYTES_AT_ONCE ? rows.size() : 0,
             List.of(rows.subList(0, middle), rows.subList(middle, rows.size())),
             half -> sealInRuns(half, size))
@@ -196,7 +199,7 @@ public final class SegmentBuilder {
   }
 
   /**
-   * The same for a run of a draft's trail.
+   * The same for a run of a draft's changes since the fork.
    *
    * @param deletes the seals among the inputs that are deletes by filter
    * @param earlier has the collection's writes through seal {@code after}, the last before the run
@@ -237,7 +240,7 @@ public final class SegmentBuilder {
     converter.finish();
   }
 
-  RowConverter converter(CollectionSpec from, boolean urgent, Outputs outputs) {
+  public RowConverter converter(CollectionSpec from, boolean urgent, Outputs outputs) {
     return new RowConverter(from, spec, cutter(urgent, null, spanningLimit(), outputs));
   }
 
@@ -247,8 +250,8 @@ public final class SegmentBuilder {
   private PatchSegments.Cutter cutter(
       boolean urgent, @Nullable RowMerge merge, long spanningLimit, Outputs outputs) {
     return new PatchSegments.Cutter(
-        new SegmentCutter(rows -> build(rows, urgent, merge), rules, spanningLimit, outputs),
-        new SegmentCutter(rows -> build(rows, true, merge), rules, spanningLimit, outputs),
+        new SegmentCutter(rows -> writer.build(rows, urgent, merge), rules, spanningLimit, outputs),
+        new SegmentCutter(rows -> writer.build(rows, true, merge), rules, spanningLimit, outputs),
         new RowParser(spec));
   }
 
@@ -298,182 +301,16 @@ public final class SegmentBuilder {
     return Math.min(rules.maxSpanningBytes(), rules.maxSegmentBytes());
   }
 
-  /** About the bytes of a row's id and values. */
-  static long rawBytes(SealedRow row) {
-    long bytes = (long) row.id().length + row.steps().length;
-    RowFields fields = row.fields();
-    if (fields instanceof MeasuredFields measured) {
-      bytes += measured.rawBytes();
-    } else if (fields != null) {
-      for (byte field : fields.shape()) {
-        int place = RowFields.placeOf(field);
-        bytes += rawBytes(fields.fields().get(place), fields.at(place));
-      }
-    }
-    return bytes;
-  }
-
-  /** What a value takes in a segment, which for a quantized vector is less than on the heap. */
-  static long rawBytes(Field field, @Nullable Object value) {
-    return value instanceof float[] ? field.vectorBytes() : rawBytes(value);
-  }
-
-  static long rawBytes(@Nullable Object value) {
-    return switch (value) {
-      case String text -> text.length();
-      case float[] vector -> (long) Float.BYTES * vector.length;
-      case List<?> items -> items.stream().mapToLong(item -> 1 + rawBytes(item)).sum();
-      case null, default -> Long.BYTES;
-    };
-  }
-
   /**
    * A segment for a node's own use. It says nothing of its rows' sizes, and has no indexes if it
    * has nothing but steps and deletes, which no search reads.
    */
-  BuiltSegment forOwnUse(List<SealedRow> rows) {
-    RowCounts counts = RowCounts.of(rows);
-    var indexes = new ArrayList<BuiltIndex>();
-    List<IndexLabel> labels =
-        rows.stream().allMatch(SealedRow::isDelete) ? List.of() : labelsFor(rows, counts);
-    ByteBuffer object = writeObjects(rows, labels, true, null, indexes);
-    return new BuiltSegment(
-        counts.shards(),
-        rows.size(),
-        counts.deletes(),
-        counts.edits(),
-        false,
-        List.of(),
-        0,
-        null,
-        object,
-        indexes);
+  public BuiltSegment forOwnUse(List<SealedRow> rows) {
+    return writer.forOwnUse(rows);
   }
 
   /** One segment of rows that are in order. */
-  BuiltSegment build(List<SealedRow> rows, boolean urgent) {
-    return build(rows, urgent, null);
-  }
-
-  /** {@code merge} is where the rows come from, if they are stored ones. */
-  private BuiltSegment build(List<SealedRow> rows, boolean urgent, @Nullable RowMerge merge) {
-    RowCounts counts = RowCounts.of(rows);
-    List<IndexLabel> labels = labelsFor(rows, counts);
-    var indexes = new ArrayList<BuiltIndex>();
-    ByteBuffer object = writeObjects(rows, labels, urgent, merge, indexes);
-    long length =
-        object.remaining() + indexes.stream().mapToLong(it -> it.bytes().remaining()).sum();
-    var indexed = new long[rows.size()];
-    for (int at = 0; at < labels.size(); at++) {
-      addIndexBytes(labels.get(at), indexes.get(at), rows, RowSizes.shareOfPart(length), indexed);
-    }
-    return new BuiltSegment(
-        counts.shards(),
-        rows.size(),
-        counts.deletes(),
-        counts.edits(),
-        rows.stream().noneMatch(row -> row.mark().isSettledRevision()),
-        RowSizes.largeAmong(rows, indexed, object.remaining(), length),
-        PatchSizes.of(rows, spec, sample -> build(sample, true).length()),
-        PatchSegments.describe(rows, spec),
-        object,
-        List.copyOf(indexes));
-  }
-
-  /** They do not name the rows object yet. */
-  private List<IndexLabel> labelsFor(List<SealedRow> rows, RowCounts counts) {
-    var labels = new ArrayList<IndexLabel>();
-    for (Field field : spec.fields()) {
-      IndexSettings settings = spec.indexes().get(field.name());
-      if (settings != null) {
-        labels.add(new IndexLabel(field, settings, 0, 0, rows.size(), counts.shards().size() > 1));
-      }
-    }
-    return labels;
-  }
-
-  /** Returns the rows object, and adds each index to {@code indexes}. */
-  private ByteBuffer writeObjects(
-      List<SealedRow> rows,
-      List<IndexLabel> labels,
-      boolean urgent,
-      @Nullable RowMerge merge,
-      List<BuiltIndex> indexes) {
-    var begun = new ArrayList<Function<IndexLabel, ByteBuffer>>();
-    ByteBuffer object = writeRowsBeside(rows, labels, urgent, merge, begun);
-    int crc32c = StoredObject.checksum(object);
-    for (Function<IndexLabel, ByteBuffer> index : begun) {
-      IndexLabel early = labels.get(indexes.size());
-      var label =
-          new IndexLabel(
-              early.field(),
-              early.settings(),
-              object.remaining(),
-              crc32c,
-              rows.size(),
-              early.spansShards());
-      indexes.add(new BuiltIndex(label.field().name(), label.settings(), index.apply(label)));
-    }
-    return object;
-  }
-
-  /** Returns the rows object, and adds each index to {@code begun}. */
-  private ByteBuffer writeRowsBeside(
-      List<SealedRow> rows,
-      List<IndexLabel> labels,
-      boolean urgent,
-      @Nullable RowMerge merge,
-      List<Function<IndexLabel, ByteBuffer>> begun) {
-    boolean isSeal = urgent && merge == null;
-    Supplier<List<Function<IndexLabel, ByteBuffer>>> indexes =
-        Parts.begin(
-            isSeal ? rows.size() : 0, labels, label -> beginIndex(label, rows, urgent, merge));
-    var object = new AtomicReference<ByteBuffer>();
-    Runnable writeRows = () -> object.set(engine.writeRows(spec, rows, scratch));
-    Runnable writeIndexes = () -> begun.addAll(indexes.get());
-    if (isSeal || rows.size() < JobCores.LEAST_ROWS) {
-      writeRows.run();
-      writeIndexes.run();
-    } else {
-      JobCores.runSideBySide(writeRows, writeIndexes);
-    }
-    return Objects.requireNonNull(object.get());
-  }
-
-  /** Adds to each row what it would take of an index of {@code share} of the rows. */
-  private void addIndexBytes(
-      IndexLabel label, BuiltIndex index, List<SealedRow> rows, double share, long[] byRow) {
-    float[] known = engine.bytesByRow(label, index.bytes().duplicate(), share);
-    if (known != null) {
-      Arrays.setAll(byRow, row -> byRow[row] + Math.round(known[row]));
-      return;
-    }
-    int place = spec.fields().indexOf(label.field());
-    long[] values = rows.stream().mapToLong(row -> valueBytes(row, place)).toArray();
-    double scale = (double) index.bytes().remaining() / Math.max(1, Arrays.stream(values).sum());
-    Arrays.setAll(byRow, row -> byRow[row] + Math.round(scale * values[row]));
-  }
-
-  /** All of a field's vectors have one size, and none is copied out of its object for this. */
-  private long valueBytes(SealedRow row, int place) {
-    RowFields fields = row.fields();
-    for (byte field : fields == null ? new byte[0] : fields.shape()) {
-      if (RowFields.placeOf(field) == place) {
-        return spec.fields().get(place).type() == FieldType.VECTOR ? 1 : rawBytes(row.value(place));
-      }
-    }
-    return 0;
-  }
-
-  private Function<IndexLabel, ByteBuffer> beginIndex(
-      IndexLabel early, List<SealedRow> rows, boolean urgent, @Nullable RowMerge merge) {
-    List<@Nullable Object> values = new FieldValues(spec.fields().indexOf(early.field()), rows);
-    if (urgent && merge == null) {
-      return engine.beginIndex(early, values).andThen(ByteBuffer::wrap);
-    }
-    Engine.EarlierIndexes earlier =
-        merge == null ? Engine.EarlierIndexes.NONE : tables -> merge.indexesLike(early, tables);
-    boolean quick = urgent || (shortLived && early.settings() instanceof IndexSettings.Text);
-    return engine.mergeIndex(early, values, quick, earlier, scratch);
+  public BuiltSegment build(List<SealedRow> rows, boolean urgent) {
+    return writer.build(rows, urgent, null);
   }
 }

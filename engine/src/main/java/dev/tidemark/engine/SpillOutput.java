@@ -83,7 +83,12 @@ public final class SpillOutput extends DataOutput {
 
   @Override
   public void writeBytes(byte[] bytes, int offset, int length) {
-    writeBytes(ByteBuffer.wrap(bytes), offset, length);
+    if (length <= buffer.length - buffered) {
+      System.arraycopy(bytes, offset, buffer, buffered, length);
+      buffered += length;
+    } else {
+      writeBytes(ByteBuffer.wrap(bytes), offset, length);
+    }
   }
 
   public void writeBytes(ByteBuffer bytes, int offset, int length) {

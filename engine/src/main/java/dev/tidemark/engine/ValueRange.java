@@ -19,7 +19,7 @@ public record ValueRange(byte[] first, byte[] last) {
   }
 
   /** Here a day is its midnight. */
-  static ValueRange only(Object operand) {
+  public static ValueRange only(Object operand) {
     byte[] value = SortableBytes.of(operand);
     return new ValueRange(value, value);
   }

@@ -3,6 +3,7 @@ package dev.tidemark.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
@@ -32,6 +33,9 @@ class CopyHistoryTest extends EditingTest {
   /** A job that has been built, and is not yet in service. */
   private record Rewrite(List<Piece> inputs, List<Content> outputs, int entries) {}
 
+  /** A kind of {@link #line}. Half of the seeds write little else, as a price feed does. */
+  private static final int COLUMN_PATCH = 2;
+
   private final List<TailEntry> tail = new ArrayList<>();
   private final List<Rewrite> running = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
@@ -40,7 +44,7 @@ class CopyHistoryTest extends EditingTest {
   private int ids;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 3));
+    return IntStream.range(0, Integer.getInteger("seeds", 6));
   }
 
   @ParameterizedTest
@@ -57,7 +61,8 @@ class CopyHistoryTest extends EditingTest {
       Slice expected = null;
       List<Piece> opened = List.of();
       for (int step = 0; step < 300; step++) {
-        int kind = dice.nextInt(12);
+        int kind =
+            seed % 6 >= 3 && step > 20 && dice.nextInt(8) > 0 ? COLUMN_PATCH : dice.nextInt(12);
         String[] lines =
             Stream.generate(() -> line(kind < 8 ? kind : dice.nextInt(8)))
                 .limit(1 + dice.nextInt(Math.max(3, ids / 8)))
@@ -240,7 +245,7 @@ class CopyHistoryTest extends EditingTest {
         switch (kind) {
           case 0 -> "'_delete':true";
           case 1 -> "'_patch':true,'title':'p%d'";
-          case 2, 3, 4 -> "'_patch':true,'rev':%2$d";
+          case COLUMN_PATCH, 3, 4 -> "'_patch':true,'rev':%2$d";
           default -> "'title':'t%d','rev':%d";
         };
     String revision =

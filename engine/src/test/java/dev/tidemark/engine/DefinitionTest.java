@@ -7,6 +7,7 @@ import dev.tidemark.api.Hit;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
+import dev.tidemark.engine.build.SealRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;

@@ -5,6 +5,7 @@ import static dev.tidemark.model.BuildRules.SURE_EPOCHS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.engine.replay.MisfitException;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A draft gets what its collection made of a late write, or is refused. It is never wrong. */
-class ExpiryBesideDraftsTest extends TrailTest {
+class ExpiryBesideDraftsTest extends ChangesSinceForkTest {
   @Test
   void aRowThatWasMadeAgainAfterItsRevisionMayHaveExpiredIsNotDropped() throws IOException {
     inEpoch(10);

@@ -13,15 +13,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Deletes by filter mean the same once a trail has been folded, and take no more room. */
-class FilterFoldTest extends TrailTest {
+/**
+ * Deletes by filter mean the same once the changes since a fork are folded, and take no more room.
+ */
+class FilterFoldTest extends ChangesSinceForkTest {
   static IntStream seeds() {
     return IntStream.range(0, 12);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aFoldedTrailHasTheOutcomesThatItHadInTheCollection(int seed) throws IOException {
+  void foldedChangesHaveTheOutcomesThatTheyHadInTheCollection(int seed) throws IOException {
     write(lines(12, "'rev':0"));
     beginDraft(true);
     writeAndFold(new SplittableRandom(seed), true);
@@ -43,9 +45,9 @@ class FilterFoldTest extends TrailTest {
     for (int n = 0; n < 3; n++) {
       deleteWhere("brand", "'" + "x".repeat(4_000) + n + "'", ids);
     }
-    long before = lengthOf(trail);
-    foldTrail();
-    assertThat(lengthOf(trail)).isLessThan(2 * before);
+    long before = lengthOf(sinceFork);
+    foldSinceFork();
+    assertThat(lengthOf(sinceFork)).isLessThan(2 * before);
   }
 
   /** Bytes allocated stand for the work, since they do not depend on the machine. */
@@ -95,7 +97,7 @@ class FilterFoldTest extends TrailTest {
         follow("{'id':'" + random.nextInt(12) + "','rev':" + value + kind + "}");
       }
       if (random.nextInt(8) == 0 && folds) {
-        foldTrail();
+        foldSinceFork();
       }
     }
   }

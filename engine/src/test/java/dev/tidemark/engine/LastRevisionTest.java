@@ -60,6 +60,17 @@ class LastRevisionTest extends EditingTest {
   }
 
   @Test
+  void aRowThatInheritsAnExpiredRevisionKeepsEachOfItsPatches() throws IOException {
+    deleteAndCompactIn(10);
+    compactWithAWriteIn(11 + 2 * DAY);
+    write("{'id':'a','rev':1}");
+    write("{'id':'a','_patch':true,'rev':2}");
+    Slice before = shelf.slice();
+    write("{'id':'a','_patch':true,'rev':3,'_if':[{'field':'rev','eq':2}]}");
+    assertThat(all(shelf.slice(ALL, before))).contains("a {'rev':3}");
+  }
+
+  @Test
   void eachDeleteStartsTheDayAgain() throws IOException {
     deleteAndCompactIn(10);
     inEpoch(DAY);

@@ -6,6 +6,7 @@ import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
+import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.LayerPieces;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.engine.history.LayerSizes;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ColumnPatches;
 import dev.tidemark.model.ErrorCode;

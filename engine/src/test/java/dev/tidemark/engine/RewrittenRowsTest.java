@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A row that one batch deletes and writes again, while a draft needs its deletes. */
-class RewrittenRowsTest extends TrailTest {
+class RewrittenRowsTest extends ChangesSinceForkTest {
   private static final String[] AGAIN = {"{'id':'a','_delete':true}", "{'id':'a','rev':2}"};
 
   @ParameterizedTest
@@ -27,7 +27,7 @@ class RewrittenRowsTest extends TrailTest {
       deleteWhere("rev", 99, "-");
     }
     if (folded) {
-      foldTrail();
+      foldSinceFork();
     }
     if (replayed) {
       replay();

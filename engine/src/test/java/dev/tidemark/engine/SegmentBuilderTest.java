@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -22,8 +24,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentBuilderTest extends ShelfTest {
   @Test
@@ -138,5 +143,57 @@ class SegmentBuilderTest extends ShelfTest {
     var spec = new CollectionSpec("shop", 1, 1, 1, List.of(), Map.of()).withEngine("other");
     assertThatThrownBy(() -> new SegmentBuilder(Engine.configured(), new BuildRules(spec, 0, 1, 1)))
         .hasMessageContaining("collection shop needs the engine other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"folded", "french", "english"})
+  void aRebuildFromStoredWordsGivesTheBytesThatTheTextsGave(String analyzer) throws IOException {
+    shelf.rules = new BuildRules(Samples.rules(1).spec(), 0, 1 << 30, 0);
+    shelf.want(
+        "notes",
+        analyzer.equals("english")
+            ? new IndexSettings.Text(analyzer)
+            : new IndexSettings.Text(analyzer, 2));
+    var random = new SplittableRandom(1);
+    List<String> words =
+        List.of(
+            "oak",
+            "table",
+            "for",
+            "the",
+            "iPhone",
+            "15",
+            "Pro",
+            "12",
+            "inch",
+            "x",
+            "X-ray",
+            "a",
+            "",
+            "chairs,",
+            "café",
+            "KX-T450",
+            "k".repeat(30));
+    Supplier<String> text =
+        () ->
+            random
+                .ints(random.nextInt(20), 0, words.size())
+                .mapToObj(words::get)
+                .collect(Collectors.joining(" "));
+    var parser = new RowParser(shelf.spec());
+    var rows = new ArrayList<Row>();
+    for (int id = 0; id < 17_000; id++) {
+      rows.add(
+          parser.row(
+              "r" + id,
+              Map.of("notes", id % 9 == 0 ? List.of(text.get(), text.get()) : text.get())));
+    }
+    shelf.seal(rows);
+    Content sealed = shelf.pieces.getFirst().content();
+
+    Index rebuilt = shelf.upload(shelf.builder().rebuild(sealed, "notes", shelf::read));
+
+    assertThat(shelf.bytes(rebuilt.object()))
+        .isEqualTo(shelf.bytes(sealed.index("notes").orElseThrow().object()));
   }
 }

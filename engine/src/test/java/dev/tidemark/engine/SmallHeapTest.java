@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.engine.replay.CarriedRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -159,14 +160,14 @@ class SmallHeapTest {
       write(shelf, from, from + 1_000, n -> n % 2 == 0 ? fits : fits + ",'_revision':7");
     }
     write(shelf, 0, 1, _ -> "'_delete':true,'_if':[{'field':'price','eq':2}]");
-    List<Piece> trail = List.copyOf(shelf.pieces);
-    long filter = trail.getLast().segment().change();
+    List<Piece> sinceFork = List.copyOf(shelf.pieces);
+    long filter = sinceFork.getLast().segment().change();
     var built = new ArrayList<BuiltSegment>();
     new CarriedRows(
             shelf.engine, shelf.rules, shelf.spec(), filter + 1, 0, shelf::read, Scratch.HEAP)
-        .replay(trail, List.of(filter), List.of(), 0, List.of(), built::add);
+        .replay(sinceFork, List.of(filter), List.of(), 0, List.of(), built::add);
     assertThat(built.stream().mapToLong(BuiltSegment::charge).sum())
-        .isLessThan(2 * trail.stream().mapToLong(piece -> piece.content().charge()).sum());
+        .isLessThan(2 * sinceFork.stream().mapToLong(piece -> piece.content().charge()).sum());
     shelf.pieces.clear();
     shelf.add(shelf.upload(built), Segment.Origin.FOLD);
     write(shelf, 1, 2, _ -> "'_delete':true,'_revision':6");

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
+import dev.tidemark.engine.merge.RowBuffer;
+import dev.tidemark.engine.merge.RowMerge;
 import dev.tidemark.model.Piece;
 import java.io.IOException;
 import java.io.UncheckedIOException;

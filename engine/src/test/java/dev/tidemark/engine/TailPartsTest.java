@@ -2,6 +2,8 @@ package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.engine.tail.TailParts;
+import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;

@@ -12,6 +12,7 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.engine.build.SealRows;
 import dev.tidemark.model.Segment;
 import java.lang.management.ManagementFactory;
 import java.time.LocalDate;

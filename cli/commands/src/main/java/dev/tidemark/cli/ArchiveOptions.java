@@ -31,6 +31,12 @@ final class ArchiveOptions {
   boolean upToDamage;
 
   @Option(
+      names = "--assume-complete",
+      description =
+          "Go ahead though no running node or worker knows where the archive should end. If the store is an older copy, later writes are lost.")
+  boolean assumeComplete;
+
+  @Option(
       names = "--of-cluster",
       paramLabel = "ID",
       converter = ClusterId.class,

@@ -104,8 +104,9 @@ abstract class BackupCommands implements Callable<Integer> {
 
     private void restoreAll(RemoteCatalog catalog, ObjectStore archived, ArchiveOptions from)
         throws IOException {
+      var assumed = new ArchiveRecovery.Assumed(assumeStopped.given, from.assumeComplete);
       ArchiveRecovery.Result result =
-          new ArchiveRecovery(catalog, archived, assumeStopped.given, System::currentTimeMillis)
+          new ArchiveRecovery(catalog, archived, assumed, System::currentTimeMillis)
               .restore(from.wanted());
       result.notes().forEach(output::note);
       report(result.manifest());
@@ -115,7 +116,8 @@ abstract class BackupCommands implements Callable<Integer> {
         RemoteCatalog catalog, ObjectStore archived, ArchiveOptions from, CollectionRestore which)
         throws IOException {
       try (ObjectStore objects = ObjectStore.openExisting(store == null ? from.store : store)) {
-        ArchivedState state = new ArchiveReader(archived.archive()).read(from.wanted());
+        ArchivedState state =
+            new ArchiveReader(archived.archive(), catalog.archiveEnds()).read(from.wanted());
         state.notes().forEach(output::note);
         var recovery =
             new CollectionRecovery(catalog, objects, new StoreSource(archived), super::copied);

@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 /** A command that makes calls to a running cluster. */
 abstract class ClientCommand implements Callable<Integer> {
   @Mixin Output output;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   abstract void run(TidemarkClient client) throws IOException, InterruptedException;
 

@@ -12,7 +12,7 @@ final class CreateCommand extends ClientCommand {
   @Parameters(paramLabel = "COLLECTION")
   String collection;
 
-  @Mixin Definition definition;
+  @Mixin DefinitionOptions definition;
 
   @Override
   void run(TidemarkClient client) {

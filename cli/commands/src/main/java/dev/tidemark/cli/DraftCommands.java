@@ -61,7 +61,7 @@ final class DraftCommands {
         names = "--field",
         paramLabel = "NAME:TYPE",
         split = ",",
-        converter = Definition.FieldConverter.class,
+        converter = DefinitionOptions.FieldConverter.class,
         description = "Add a field, or give one another type. The others stay.")
     List<Field> fields = new ArrayList<>();
 
@@ -101,7 +101,7 @@ final class DraftCommands {
           throw Checks.bad(DraftName.owner(name) + " has no field " + Checks.quote(field));
         }
       }
-      return Definition.overlay(kept, fields);
+      return DefinitionOptions.overlay(kept, fields);
     }
   }
 

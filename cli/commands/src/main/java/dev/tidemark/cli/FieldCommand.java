@@ -14,13 +14,14 @@ final class FieldCommand extends ClientCommand {
   @Parameters(
       index = "1",
       paramLabel = "NAME:TYPE",
-      converter = Definition.FieldConverter.class,
+      converter = DefinitionOptions.FieldConverter.class,
       description = "As for create.")
   Field field;
 
   @Override
   void run(TidemarkClient client) {
     CollectionStatus status = client.admin().addField(collection, field);
-    output.result(status, () -> collection + " has " + Definition.format(status.fields()) + ".");
+    output.result(
+        status, () -> collection + " has " + DefinitionOptions.format(status.fields()) + ".");
   }
 }

@@ -53,7 +53,7 @@ final class ImportCommand implements Callable<Integer> {
   Path file;
 
   @Mixin ReadOptions read;
-  @Mixin Definition definition;
+  @Mixin DefinitionOptions definition;
 
   @Option(names = "--dry-run", description = "Check the rows and show the fields. Save nothing.")
   boolean dryRun;
@@ -86,7 +86,7 @@ final class ImportCommand implements Callable<Integer> {
   @Nullable Boolean showProgress;
 
   @Mixin Output output;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
@@ -113,9 +113,9 @@ final class ImportCommand implements Callable<Integer> {
             output.err(), Objects.requireNonNullElse(showProgress, Output.isTerminal()));
     try (TidemarkClient control = connection.open();
         TidemarkClient writer = connection.open(BATCH_TIMEOUT);
-        Replacement replacement =
+        ReplacingDraft replacement =
             replace
-                ? new Replacement(writer.admin(), control.admin(), collection, publishing)
+                ? new ReplacingDraft(writer.admin(), control.admin(), collection, publishing)
                 : null) {
       var job =
           new Import(
@@ -151,14 +151,14 @@ final class ImportCommand implements Callable<Integer> {
       TidemarkClient client,
       RowSource source,
       Import job,
-      @Nullable Replacement replacement,
+      @Nullable ReplacingDraft replacement,
       ProgressBar bar,
       Consumer<String> note) {
     Admin admin = client.admin();
     Optional<List<Field>> existing = existingFields(admin);
     List<Field> known =
         existing.isPresent()
-            ? Definition.overlay(existing.get(), definition.fields)
+            ? DefinitionOptions.overlay(existing.get(), definition.fields)
             : source.inferFields(definition.fields);
     if (replacement != null && existing.isPresent() && !dryRun) {
       // A publish keeps the writes since its draft began, and the rows may be minutes in coming.
@@ -171,7 +171,7 @@ final class ImportCommand implements Callable<Integer> {
     RowSource.Checked checked = dryRun ? job.checkToEnd(source, start, this::specOf) : start;
     List<Field> fields = checked.fields();
     bar.clear();
-    String flags = Definition.format(fields);
+    String flags = DefinitionOptions.format(fields);
     if (dryRun) {
       output.result(
           new DryRun(checked.rows(), flags),
@@ -182,7 +182,7 @@ final class ImportCommand implements Callable<Integer> {
     Function<Field, CollectionSpec> addField =
         field -> {
           List<Field> all = admin.addField(target, field).fields();
-          note.accept("Added --field " + Definition.format(List.of(field)));
+          note.accept("Added --field " + DefinitionOptions.format(List.of(field)));
           return specOf(all);
         };
     if (existing.isEmpty()) {
@@ -232,14 +232,14 @@ final class ImportCommand implements Callable<Integer> {
       throw e;
     }
     boolean retypes =
-        !Definition.overlay(status.fields(), definition.fields).containsAll(status.fields());
+        !DefinitionOptions.overlay(status.fields(), definition.fields).containsAll(status.fields());
     if (!replace
         && (retypes
             || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards())) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "%s exists with --shards %d --field %s. Use --replace, or another name"
-              .formatted(collection, status.shards(), Definition.format(status.fields())));
+              .formatted(collection, status.shards(), DefinitionOptions.format(status.fields())));
     }
     return Optional.of(status.fields());
   }

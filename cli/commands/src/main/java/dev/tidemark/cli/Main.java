@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST;
 
 import dev.tidemark.cli.imports.ImportException;
 import dev.tidemark.local.LocalClusterException;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -23,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -99,7 +102,10 @@ public final class Main {
       return CommandLine.ExitCode.USAGE;
     }
     var root = new CommandLine(new Main());
-    commandsFor(args).forEach(root::addSubcommand);
+    var tools = new ArrayList<Class<?>>();
+    ServiceLoader.load(MoreCommands.class).forEach(more -> tools.addAll(more.commands()));
+    commandsFor(args, tools).forEach(root::addSubcommand);
+    root.getHelpSectionMap().put(SECTION_KEY_COMMAND_LIST, help -> commandList(help, tools));
     int exitCode =
         root.setOut(out)
             .setErr(err)
@@ -114,14 +120,29 @@ public final class Main {
   }
 
   /** Modelling a command takes milliseconds, so only the one that is asked for is, if any. */
-  private static List<Class<?>> commandsFor(String[] args) {
+  private static List<Class<?>> commandsFor(String[] args, List<Class<?>> tools) {
     var all = new ArrayList<>(COMMANDS);
-    ServiceLoader.load(MoreCommands.class).forEach(more -> all.addAll(more.commands()));
+    all.addAll(tools);
     List<Class<?>> named =
         all.stream()
             .filter(c -> args.length > 0 && c.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     return named.isEmpty() ? all : named;
+  }
+
+  /** Lists the tools apart, since nobody needs them to run a cluster. */
+  private static String commandList(Help help, List<Class<?>> tools) {
+    var commands = new LinkedHashMap<String, Help>();
+    var checks = new LinkedHashMap<String, Help>();
+    help.subcommands()
+        .forEach(
+            (name, its) ->
+                (tools.contains(its.commandSpec().userObject().getClass()) ? checks : commands)
+                    .put(name, its));
+    return help.commandList(commands)
+        + (checks.isEmpty()
+            ? ""
+            : help.createHeading("%nTools for checking:%n") + help.commandList(checks));
   }
 
   private static int explainUsage(ParameterException e) {

@@ -2,7 +2,10 @@ package dev.tidemark.cli;
 
 import java.util.List;
 
-/** Commands from jars that only some processes have, found by {@link java.util.ServiceLoader}. */
+/**
+ * The tools for checking, from jars that only some processes have, found by {@link
+ * java.util.ServiceLoader}.
+ */
 public interface MoreCommands {
   /** Classes with picocli's annotations, in the order that help lists them. */
   List<Class<?>> commands();

@@ -38,7 +38,7 @@ final class NodeCommand extends ServerCommand {
   @Option(
       names = "--http-port",
       paramLabel = "PORT",
-      defaultValue = Connection.DEFAULT_PORT,
+      defaultValue = ConnectionOptions.DEFAULT_PORT,
       description = "For clients. Default: ${DEFAULT-VALUE}.")
   int httpPort;
 

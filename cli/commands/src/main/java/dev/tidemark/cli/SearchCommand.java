@@ -254,7 +254,7 @@ final class SearchCommand extends ClientCommand {
     text.add(
         String.format(
             Locale.ROOT,
-            "%,d found%s%s in version %d, through seal %d.\n",
+            "%,d found%s%s in version %d, through change %d.\n",
             answer.total(),
             answer.groups() == null
                 ? ""

@@ -46,7 +46,7 @@ final class SegmentCommand {
           Path file,
       @Mixin Store store,
       @Mixin ReadOptions read,
-      @Mixin Connection connection)
+      @Mixin ConnectionOptions connection)
       throws IOException {
     try (TidemarkClient client = connection.open();
         var source =
@@ -75,7 +75,7 @@ final class SegmentCommand {
               description = "The memory that it takes once loaded. Default: its length.")
           @Nullable Long charge,
       @Mixin Store store,
-      @Mixin Connection connection)
+      @Mixin ConnectionOptions connection)
       throws IOException {
     try (TidemarkClient client = connection.open();
         var pipeline =
@@ -90,7 +90,7 @@ final class SegmentCommand {
       @Parameters(paramLabel = "COLLECTION") String collection,
       @Parameters(paramLabel = "CHANGE", description = "The seal's number.") long change,
       @Mixin Output output,
-      @Mixin Connection connection)
+      @Mixin ConnectionOptions connection)
       throws IOException {
     try (TidemarkClient client = connection.open()) {
       long id = client.admin().buildRules(collection).spec().id();
@@ -112,7 +112,7 @@ final class SegmentCommand {
               description = "Save this position in a stream with it, unless that has been passed.")
           @Nullable String source,
       @Mixin Output output,
-      @Mixin Connection connection)
+      @Mixin ConnectionOptions connection)
       throws IOException {
     byte[] json = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
     ChangeRequest change = Json.read(json, ChangeRequest.class);

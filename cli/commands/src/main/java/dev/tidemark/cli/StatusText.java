@@ -164,7 +164,7 @@ final class StatusText {
 
   static String headline(CollectionStatus status) {
     Target next = status.next();
-    return "%s is %s. Current is version %d, through seal %d%s. The newest saved seal is %d."
+    return "%s is %s. Current is version %d, through change %d%s. The newest saved change is %d."
         .formatted(
             inCell(status.name(), status.cell()),
             HealthText.refusesWrites(status.problems()) ? "refusing writes" : word(status.state()),
@@ -172,7 +172,8 @@ final class StatusText {
             status.current().through(),
             next == null
                 ? ""
-                : "; next is version %d, through seal %d".formatted(next.version(), next.through()),
+                : "; next is version %d, through change %d"
+                    .formatted(next.version(), next.through()),
             status.saved());
   }
 
@@ -192,20 +193,22 @@ final class StatusText {
         %s
         Fields:   %s
         Indexes:  %s, %d outdated
-        Data:     %s%d shards, %d copies, %d segments, %s a copy
+        Data:     %s%s, %s, %s, %s a copy
+        Tail:     %s
         Retained: versions %s%s%s
 
         %s"""
             .formatted(
                 headline(status),
-                Definition.format(status.fields()),
+                DefinitionOptions.format(status.fields()),
                 Json.MAPPER.writeValueAsString(status.indexes()),
                 status.outdatedIndexes(),
-                status.rows() == null ? "" : status.rows() + " rows, ",
-                status.shards(),
-                status.copies(),
-                status.segments(),
+                status.rows() == null ? "" : counted(status.rows(), "row", "rows") + ", ",
+                counted(status.shards(), "shard", "shards"),
+                counted(status.copies(), "copy", "copies"),
+                counted(status.segments(), "segment", "segments"),
                 size(status.bytes(), status.quotaBytes()),
+                counted(status.tailRows(), "row", "rows"),
                 status.retained(),
                 status.sources().isEmpty()
                     ? ""
@@ -231,6 +234,10 @@ final class StatusText {
 
   static String inCell(String name, @Nullable String cell) {
     return cell == null ? name : name + " (" + cell + ")";
+  }
+
+  private static String counted(long count, String one, String many) {
+    return count + " " + (count == 1 ? one : many);
   }
 
   private static String time(long ms) {

@@ -1,7 +1,7 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.node.http.AccessLevel;
 import dev.tidemark.node.http.Grant;
-import dev.tidemark.node.http.Role;
 import dev.tidemark.node.http.TokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ final class TokenCommand {
               required = true,
               paramLabel = "ROLE",
               description = "monitor, search, write or admin.")
-          Role role,
+          AccessLevel role,
       @Option(
               names = "--collections",
               split = ",",

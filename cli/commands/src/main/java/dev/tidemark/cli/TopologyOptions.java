@@ -1,6 +1,6 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.local.Share;
+import dev.tidemark.local.MachineShare;
 import dev.tidemark.local.Topology;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class TopologyOptions {
   String machine;
 
   /** Reads the file. The command must have none of the options that it settles. */
-  public Share share(CommandSpec command, String... settled) {
+  public MachineShare share(CommandSpec command, String... settled) {
     for (String option : List.of(settled)) {
       if (command.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new ParameterException(
@@ -33,6 +33,6 @@ public final class TopologyOptions {
       }
     }
     Topology topology = Topology.read(file);
-    return new Share(topology, topology.machine(machine));
+    return new MachineShare(topology, topology.machine(machine));
   }
 }

@@ -29,7 +29,7 @@ final class UpCommand implements Callable<Integer> {
 
   @Option(
       names = "--port",
-      defaultValue = Connection.DEFAULT_PORT,
+      defaultValue = ConnectionOptions.DEFAULT_PORT,
       description = "The first query node's HTTP port, or 0 for any. Default: ${DEFAULT-VALUE}.")
   int port;
 

@@ -19,7 +19,7 @@ public final class ClusterOptions {
   long memoryBytes = 256L << 20;
   String store;
   private @Nullable String storeOfNodes;
-  @Nullable Share share;
+  @Nullable MachineShare share;
   @Nullable Release release;
   int leastNodeCores = 2;
   boolean faultHooks;
@@ -94,7 +94,7 @@ public final class ClusterOptions {
   }
 
   /** Runs one machine's share of a larger cluster, in place of a whole one. */
-  public ClusterOptions share(Share share) {
+  public ClusterOptions share(MachineShare share) {
     this.share = share;
     Topology topology = share.topology();
     topology.arguments().forEach((role, more) -> arguments(role, more.toArray(String[]::new)));
@@ -173,7 +173,7 @@ public final class ClusterOptions {
 
   /** Every cell but the first keeps its files in a folder of its own. */
   private static String folderOf(String cell, String store) {
-    return cell.equals(Member.FIRST_CELL)
+    return cell.equals(LocalMember.FIRST_CELL)
         ? store
         : store.replaceFirst(store.contains("://") ? "/?(?=\\?|$)" : "/?$", "/" + cell);
   }

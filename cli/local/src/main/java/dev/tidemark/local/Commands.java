@@ -31,10 +31,10 @@ final class Commands {
   private static final long NODE_HEAP_ALLOWANCE = 232L << 20;
 
   private final ClusterOptions options;
-  private final Layout layout;
+  private final SavedMembers layout;
   private final Path classPathFile;
 
-  Commands(ClusterOptions options, Layout layout) throws IOException {
+  Commands(ClusterOptions options, SavedMembers layout) throws IOException {
     this.options = options;
     this.layout = layout;
     this.classPathFile = options.dir.resolve("classpath.args");
@@ -69,7 +69,7 @@ final class Commands {
   }
 
   /** The stand-in for S3 is one of the tools. */
-  List<String> standIn(Share share) {
+  List<String> standIn(MachineShare share) {
     var command = new ArrayList<>(List.of(JAVA));
     command.addAll(flagsIn("common"));
     command.addAll(flagsIn("stand-in"));
@@ -80,7 +80,7 @@ final class Commands {
     return command;
   }
 
-  List<String> of(Member member, long memoryBytes) {
+  List<String> of(LocalMember member, long memoryBytes) {
     Role role = member.role();
     Path dir = options.dir.resolve(member.id());
     var command = new ArrayList<String>();
@@ -118,11 +118,11 @@ final class Commands {
     return List.copyOf(command);
   }
 
-  private List<String> argumentsOf(Member member, long memoryBytes) {
+  private List<String> argumentsOf(LocalMember member, long memoryBytes) {
     if (options.share != null) {
       return options.share.topology().argumentsOf(options.share.machine(), member.role());
     }
-    String group = "--coordinators=" + join(member.cell(), Member::address);
+    String group = "--coordinators=" + join(member.cell(), LocalMember::address);
     return switch (member.role()) {
       case COORDINATOR -> coordinatorOf(member.cell());
       case WORKER -> List.of(group, "--store=" + options.storeOf(member.cell()));
@@ -137,19 +137,22 @@ final class Commands {
 
   private List<String> coordinatorOf(String cell) {
     String members = "--members=" + join(cell, c -> c.id() + "=" + c.address());
-    return cell.equals(Member.FIRST_CELL)
+    return cell.equals(LocalMember.FIRST_CELL)
         ? List.of(members)
-        : List.of(members, "--cell=" + cell, "--join=" + join(Member.FIRST_CELL, Member::address));
+        : List.of(
+            members,
+            "--cell=" + cell,
+            "--join=" + join(LocalMember.FIRST_CELL, LocalMember::address));
   }
 
-  private String join(String cell, Function<Member, String> part) {
+  private String join(String cell, Function<LocalMember, String> part) {
     return layout.coordinators(cell).stream().map(part).collect(Collectors.joining(","));
   }
 
   /** A JVM sizes its heap and thread pools for the whole machine, which here it shares. */
   private List<String> shareOfMachine(Role role, long memoryBytes) {
     int cores = Runtime.getRuntime().availableProcessors();
-    Share share = options.share;
+    MachineShare share = options.share;
     if (share != null && role != Role.NODE) {
       Topology.Machine machine = share.machine();
       int heaps = machine.processes() - machine.nodes() + Math.min(1, machine.nodes());

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster of real processes on loopback, or this machine's {@link Share} of a larger one. Nothing
- * restarts a process that dies.
+ * A cluster of real processes on loopback, or this machine's {@link MachineShare} of a larger one.
+ * Nothing restarts a process that dies.
  *
  * {@snippet :
  * try (LocalCluster cluster = LocalCluster.in(dir).nodes(4).memory(64 << 20).start()) {
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
   private final ClusterOptions options;
   private final DirectoryLock lock;
-  private final Layout layout;
+  private final SavedMembers layout;
   private final List<String> oldCells;
   private final Commands commands;
   private final Probe probe = new Probe();
@@ -77,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
       Trees.delete(faults);
       Files.createDirectories(faults);
     }
-    layout = new Layout(options);
+    layout = new SavedMembers(options);
     oldCells = options.share == null ? layout.cells() : List.of();
     commands = new Commands(options, layout);
     if (options.share != null) {
@@ -88,7 +88,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<String> wantedCells() {
-    return IntStream.rangeClosed(1, options.cells).mapToObj(Member::cellName).toList();
+    return IntStream.rangeClosed(1, options.cells).mapToObj(LocalMember::cellName).toList();
   }
 
   /**
@@ -98,7 +98,7 @@ public final class LocalCluster implements AutoCloseable {
   private void removeForgottenCells() {
     processes.forEach(this::launch);
     for (String cell : oldCells) {
-      if (cell.equals(Member.FIRST_CELL)) {
+      if (cell.equals(LocalMember.FIRST_CELL)) {
         continue;
       }
       if (processes(cell, Role.NODE).stream()
@@ -123,7 +123,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       Path aside = Files.createTempDirectory(options.dir, "forgotten-" + cell + "-");
       Stream<Path> disks =
-          Layout.membersIn(options.dir).stream()
+          SavedMembers.membersIn(options.dir).stream()
               .filter(member -> member.cell().equals(cell))
               .map(member -> options.dir.resolve(member.id()));
       for (Path old : Stream.concat(disks, Stream.of(Path.of(store(cell)))).toList()) {
@@ -137,8 +137,8 @@ public final class LocalCluster implements AutoCloseable {
     layout.remove(cell);
   }
 
-  private void enlistShare(Share share) {
-    for (Member member : share.topology().members(share.machine())) {
+  private void enlistShare(MachineShare share) {
+    for (LocalMember member : share.topology().members(share.machine())) {
       layout.keep(member);
       enlist(member, options.memoryBytes);
     }
@@ -151,7 +151,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private synchronized List<LocalProcess> enlistCell(String cell) {
-    var members = new ArrayList<Member>();
+    var members = new ArrayList<LocalMember>();
     for (Role role : Role.values()) {
       for (int number = 1; number <= options.count(role); number++) {
         members.add(layout.place(cell, role, number));
@@ -166,7 +166,7 @@ public final class LocalCluster implements AutoCloseable {
     Path file = options.dir.resolve(ClusterFile.NAME);
     Files.deleteIfExists(file);
     LocalProcess.stop(
-        Layout.membersIn(options.dir).stream()
+        SavedMembers.membersIn(options.dir).stream()
             .map(member -> new LocalProcess(member, options, List.of(), probe))
             .toList());
   }
@@ -210,6 +210,11 @@ public final class LocalCluster implements AutoCloseable {
     return options.storeOf(cell);
   }
 
+  /** The command line of an operator's command, from the servers' own build. */
+  public List<String> command(String... arguments) {
+    return commands.tool(arguments);
+  }
+
   public List<LocalProcess> nodes() {
     return processes(Role.NODE);
   }
@@ -234,7 +239,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts one more cell, and waits until it has joined. */
   public void addCell() {
-    List<LocalProcess> added = enlistCell(Member.cellName(cells().size() + 1));
+    List<LocalProcess> added = enlistCell(LocalMember.cellName(cells().size() + 1));
     added.forEach(this::launch);
     LocalProcess.awaitReady(added);
     publish();
@@ -321,7 +326,8 @@ public final class LocalCluster implements AutoCloseable {
     synchronized (this) {
       process =
           enlist(
-              layout.place(Member.FIRST_CELL, role, processes(Member.FIRST_CELL, role).size() + 1),
+              layout.place(
+                  LocalMember.FIRST_CELL, role, processes(LocalMember.FIRST_CELL, role).size() + 1),
               memoryBytes);
       layout.save();
     }
@@ -331,7 +337,7 @@ public final class LocalCluster implements AutoCloseable {
     return process;
   }
 
-  private LocalProcess enlist(Member member, long memoryBytes) {
+  private LocalProcess enlist(LocalMember member, long memoryBytes) {
     var process = new LocalProcess(member, options, commands.of(member, memoryBytes), probe);
     processes.add(process);
     return process;
@@ -349,6 +355,7 @@ public final class LocalCluster implements AutoCloseable {
       return;
     }
     stopped = true;
+    processes().forEach(LocalProcess::retire);
     try (lock;
         probe) {
       LocalProcess.stop(processes());

@@ -26,7 +26,7 @@ public final class LocalProcess {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
   private static final int LOG_TAIL_BYTES = 4096;
 
-  private final Member member;
+  private final LocalMember member;
   private final ClusterOptions options;
   private final List<String> command;
   private final Probe probe;
@@ -38,8 +38,9 @@ public final class LocalProcess {
   private @Nullable Process child;
 
   private long logStart;
+  private boolean retired;
 
-  LocalProcess(Member member, ClusterOptions options, List<String> command, Probe probe) {
+  LocalProcess(LocalMember member, ClusterOptions options, List<String> command, Probe probe) {
     this.member = member;
     this.options = options;
     this.command = command;
@@ -96,6 +97,9 @@ public final class LocalProcess {
    * {@code --engine} command may name files relative to that (UpTest).
    */
   public synchronized void start() {
+    if (retired) {
+      throw new LocalClusterException("the cluster has been stopped");
+    }
     if (isAlive()) {
       return;
     }
@@ -112,6 +116,14 @@ public final class LocalProcess {
       throw new LocalClusterException("cannot start " + this + ": " + e.getMessage(), e);
     }
     handle = child.toHandle();
+  }
+
+  /**
+   * Refuses any later start. A drill goes on while Ctrl-C stops its cluster, and would leave the
+   * process that it restarts running ({@code StoppedClusterTest}).
+   */
+  synchronized void retire() {
+    retired = true;
   }
 
   /** Waits until its readiness probe passes, or says why it did not. */

@@ -84,7 +84,7 @@ public final class Ports {
   }
 
   private static InetSocketAddress address(int port) {
-    return new InetSocketAddress(InetAddress.ofLiteral(Member.HOST), port);
+    return new InetSocketAddress(InetAddress.ofLiteral(LocalMember.HOST), port);
   }
 
   static boolean isFree(int port) {

@@ -23,7 +23,7 @@ final class StandInProcess {
     } catch (IOException e) {
       throw new LocalClusterException("cannot start the stand-in for S3: " + e.getMessage(), e);
     }
-    while (!probe.isReady(URI.create("http://" + Member.HOST + ":" + port))) {
+    while (!probe.isReady(URI.create("http://" + LocalMember.HOST + ":" + port))) {
       if (!process.isAlive()) {
         throw new LocalClusterException("the stand-in for S3 stopped while starting: see " + log);
       }

@@ -164,7 +164,7 @@ public record Topology(
           "a machine's name and host take letters, digits, '_', '-' and '.'");
       require(names.add(machine.name), "two machines are called " + machine.name);
       require(
-          insecure || machine.host.equals(Member.HOST),
+          insecure || machine.host.equals(LocalMember.HOST),
           "nothing here has TLS or tokens, so %s needs \"insecure\": true and a private network"
               .formatted(machine.host));
       int last = machine.port + FIXED_PORTS + 2 * machine.processes() - 1;
@@ -196,7 +196,7 @@ public record Topology(
 
   /** The address that its processes listen on. */
   public String listenHost() {
-    return insecure ? "0.0.0.0" : Member.HOST;
+    return insecure ? "0.0.0.0" : LocalMember.HOST;
   }
 
   /** The URLs of up to {@code most} nodes of each machine. */
@@ -212,17 +212,20 @@ public record Topology(
 
   /** The ids of the workers that only help to load. */
   public List<String> loadWorkers(Machine machine) {
-    return members(machine, Role.WORKER).stream().skip(machine.workers).map(Member::id).toList();
+    return members(machine, Role.WORKER).stream()
+        .skip(machine.workers)
+        .map(LocalMember::id)
+        .toList();
   }
 
   /** A machine's processes, numbered through the whole cluster. */
-  List<Member> members(Machine machine) {
-    var members = new ArrayList<Member>();
+  List<LocalMember> members(Machine machine) {
+    var members = new ArrayList<LocalMember>();
     for (Role role : Role.values()) {
       int before = before(machine, each -> count(each, role));
       for (int i = 1; i <= count(machine, role); i++) {
         int port = machine.port + FIXED_PORTS + 2 * members.size();
-        members.add(new Member(role, role.id(before + i), port + 1, port));
+        members.add(new LocalMember(role, role.id(before + i), port + 1, port));
       }
     }
     return members;
@@ -240,7 +243,7 @@ public record Topology(
     }
     all.add("--advertise=" + machine.host);
     all.add("--coordinators=" + coordinators(false));
-    String standIn = "s3://stand-in/cell?endpoint=http://" + Member.HOST + ":" + machine.port;
+    String standIn = "s3://stand-in/cell?endpoint=http://" + LocalMember.HOST + ":" + machine.port;
     all.add("--store=" + Objects.requireNonNullElse(store, standIn));
     if (!storeConditions.isEmpty()) {
       all.add("--store-conditions=" + storeConditions);
@@ -283,7 +286,7 @@ public record Topology(
         .collect(Collectors.joining(","));
   }
 
-  private List<Member> members(Machine machine, Role role) {
+  private List<LocalMember> members(Machine machine, Role role) {
     return members(machine).stream().filter(member -> member.role() == role).toList();
   }
 

@@ -22,6 +22,22 @@ final class JsonSkim {
   private JsonSkim() {}
 
   static void check(CharBuffer text) {
+    // Decoded UTF-8 can hold half of a surrogate pair only as an escape.
+    if (text.limit() > Limits.MAX_JSON_TOKENS || hasEscape(text)) {
+      checkTokens(text);
+    }
+  }
+
+  private static boolean hasEscape(CharBuffer text) {
+    for (int at = 0; at < text.limit(); at++) {
+      if (text.get(at) == '\\') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void checkTokens(CharBuffer text) {
     try (JsonParser in =
         TOKENS.createParser(
             ObjectReadContext.empty(), text.array(), text.arrayOffset(), text.limit())) {

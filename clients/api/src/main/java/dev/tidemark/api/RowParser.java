@@ -47,17 +47,23 @@ public final class RowParser {
   private final CollectionSpec spec;
   private final List<Field> fields;
 
-  private final Map<String, Integer> places = new HashMap<>();
+  private final Map<String, Integer> places;
 
-  /** The places of the fields, and after them those of {@link #KEYS}. */
-  private final Map<String, Integer> linePlaces;
+  /** The names of the fields, and after them the {@link #KEYS}. */
+  private final String[] lineNames;
 
   public RowParser(CollectionSpec spec) {
     this.spec = spec;
     fields = spec.fields();
-    fields.forEach(field -> places.put(field.name(), places.size()));
-    linePlaces = new HashMap<>(places);
-    KEYS.forEach(key -> linePlaces.put(key, linePlaces.size()));
+    places = new HashMap<>(2 * fields.size());
+    lineNames = new String[fields.size() + KEYS.size()];
+    for (int place = 0; place < fields.size(); place++) {
+      lineNames[place] = fields.get(place).name();
+      places.put(lineNames[place], place);
+    }
+    for (int key = 0; key < KEYS.size(); key++) {
+      lineNames[fields.size() + key] = KEYS.get(key);
+    }
   }
 
   /**
@@ -105,13 +111,11 @@ public final class RowParser {
   }
 
   /** The rows again of lines that were checked when they were saved, each with its line end. */
-  public List<Row> storedLines(byte[] lines) {
-    var rows = new ArrayList<Row>(1);
+  public void storedLines(byte[] lines, LineSink sink) {
     for (int start = 0, end; start < lines.length; start = end + 1) {
       end = endOfLine(lines, start);
-      rows.add(line(RowJson.SAVED_TOKENS, lines, start, end - start));
+      sink.accept(storedLine(lines, start, end - start), start, end);
     }
-    return rows;
   }
 
   /** It passes over eight bytes at a time while none of them is a line feed. */
@@ -160,7 +164,32 @@ public final class RowParser {
 
   /** A row again, from the {@link Row#line} that a segment kept, of any length and depth. */
   public Row storedLine(byte[] line) {
-    return line(RowJson.SAVED_TOKENS, line, 0, line.length);
+    return storedLine(line, 0, line.length);
+  }
+
+  private Row storedLine(byte[] bytes, int offset, int length) {
+    Row plain = plainLine(new PlainLine(bytes, offset, length));
+    return plain != null ? plain : line(RowJson.SAVED_TOKENS, bytes, offset, length);
+  }
+
+  /** Null if the line needs the full parser. */
+  private @Nullable Row plainLine(PlainLine in) {
+    var values = new RowValues(fields, places);
+    @Nullable Object[] keys = new Object[KEYS.size()];
+    for (boolean more = in.take('{'); more; more = in.take(',')) {
+      int place = in.key(lineNames);
+      boolean isField = place < fields.size();
+      boolean unusual = place < 0 || (isField && fields.get(place).type() == FieldType.VECTOR);
+      Object value = unusual ? null : in.value();
+      if (value == null) {
+        return null;
+      } else if (isField) {
+        values.add(place, value);
+      } else {
+        keys[place - fields.size()] = value;
+      }
+    }
+    return in.take('}') ? rowOf(keys, values, List.of()) : null;
   }
 
   private Row line(JsonFactory tokens, byte[] bytes, int offset, int length) {
@@ -200,9 +229,10 @@ public final class RowParser {
   private Row line(JsonParser in) {
     var values = new RowValues(fields, places);
     @Nullable Object[] keys = new Object[KEYS.size()];
-    var seen = new BitSet(linePlaces.size());
+    var seen = new BitSet(lineNames.length);
     for (String name = firstName(in); name != null; name = in.nextName()) {
-      int place = placeOf(linePlaces, name);
+      int key = KEYS.indexOf(name);
+      int place = key < 0 ? placeOf(places, name) : fields.size() + key;
       requireFirst(seen, place, name);
       if (place < fields.size()) {
         values.add(place, nextValue(in, fields.get(place)));
@@ -214,6 +244,11 @@ public final class RowParser {
     if (in.nextToken() != null) {
       throw Checks.bad("expected one JSON object on each line, and nothing after it");
     }
+    return rowOf(keys, values, nulls(seen, values));
+  }
+
+  /** {@code keys} has the value of each of {@link #KEYS}. */
+  private static Row rowOf(@Nullable Object[] keys, RowValues values, List<String> nulls) {
     if (!(Checks.required("\"id\"", keys[0]) instanceof String id)) {
       throw Checks.bad("\"id\" must be a string");
     }
@@ -230,11 +265,7 @@ public final class RowParser {
     Edit edit =
         patch || keys[3] != null || keys[4] != null
             ? new Edit(
-                patch,
-                upsert,
-                patch ? nulls(seen, values) : List.of(),
-                revision(keys[3]),
-                condition(keys[4]))
+                patch, upsert, patch ? nulls : List.of(), revision(keys[3]), condition(keys[4]))
             : Edit.NONE;
     return new Row(id, delete, delete ? RowValues.NONE : values, edit);
   }

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,40 @@ class RowParserTest {
             Row.deleteOf("b"),
             Row.deleteOf("a"),
             parser.row("b", Map.of("rev", 2)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id':'a','_patch':true,'price':12.5,'in_stock':false}",
+        " { 'rev' : -7 , 'id' : 'é😀' , '_revision' : 0 }\r",
+        "{'id':'a',\t'title':'Oak \\'table\\' \\\\'}",
+        "{'i\\u0064':'a','brand':['x','',', ]'],'rev':[]}",
+        "{'id':'a','_patch':true,'_upsert':true,'brand':null}",
+        "{'id':'a','price':[-0.0,-0,1e3,1.5E-3,7],'rev':3.0}",
+        "{'id':'a','rev':[999999999999999999,-9223372036854775808]}",
+        "{'id':'a','price':[123456789012345678901234,0.30000000000000004]}",
+        "{'id':'a','look':[1,0.1]}",
+        "{'id':'a','_delete':true,'_if':[{'field':'rev','eq':1}]}"
+      })
+  void aSavedLineReadsAsItDidWhenItWasChecked(String line) {
+    assertReadsAgain(line);
+  }
+
+  @Test
+  void aSavedFractionRoundsAsItDidWhenItWasChecked() {
+    var dice = new Random(1);
+    for (int trial = 0; trial < 50_000; trial++) {
+      var number = BigDecimal.valueOf(dice.nextLong() >> dice.nextInt(64), dice.nextInt(20));
+      assertReadsAgain("{'id':'a','price':" + number.toPlainString() + "}");
+    }
+  }
+
+  private void assertReadsAgain(String text) {
+    byte[] line = bytes(text.replace('\'', '"'));
+    assertThat(parser.storedLine(line).line())
+        .as(text)
+        .isEqualTo(parser.parseLine(line, 0, line.length).line());
   }
 
   @Test

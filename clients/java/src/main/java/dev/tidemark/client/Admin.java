@@ -52,10 +52,10 @@ import org.jspecify.annotations.Nullable;
 public final class Admin {
   private static final int PAGE = 5_000;
 
-  private final Calls calls;
+  private final ApiCalls calls;
   private final Consumer<String> forget;
 
-  Admin(Calls calls, Consumer<String> forget) {
+  Admin(ApiCalls calls, Consumer<String> forget) {
     this.calls = calls;
     this.forget = forget;
   }
@@ -85,7 +85,7 @@ public final class Admin {
   }
 
   public CollectionStatus status(String collection) {
-    return calls.get(Calls.collectionPath(collection), CollectionStatus.class);
+    return calls.get(ApiCalls.collectionPath(collection), CollectionStatus.class);
   }
 
   public CollectionStatus setCopies(String collection, int copies) {
@@ -113,7 +113,7 @@ public final class Admin {
   }
 
   public List<List<String>> synonyms(String collection) {
-    String path = Calls.collectionPath(collection) + "/synonyms";
+    String path = ApiCalls.collectionPath(collection) + "/synonyms";
     return calls.get(path, SynonymsRequest.class).synonyms();
   }
 
@@ -138,7 +138,7 @@ public final class Admin {
   }
 
   public List<CollectionSummary> drafts(String collection) {
-    return calls.get(Calls.collectionPath(collection) + "/drafts", DraftList.class).drafts();
+    return calls.get(ApiCalls.collectionPath(collection) + "/drafts", DraftList.class).drafts();
   }
 
   /**
@@ -154,7 +154,7 @@ public final class Admin {
     String name = DraftName.of(collection, draft);
     PublishResponse published =
         calls.change(
-            "POST", Calls.collectionPath(name) + "/publish", conditions, PublishResponse.class);
+            "POST", ApiCalls.collectionPath(name) + "/publish", conditions, PublishResponse.class);
     forget.accept(name);
     return published;
   }
@@ -169,12 +169,13 @@ public final class Admin {
   }
 
   private CheckpointList onCheckpoint(String method, String collection, String name) {
-    String path = Calls.collectionPath(collection) + "/checkpoints/" + Checks.checkpointName(name);
+    String path =
+        ApiCalls.collectionPath(collection) + "/checkpoints/" + Checks.checkpointName(name);
     return calls.change(method, path, null, CheckpointList.class);
   }
 
   public CheckpointList checkpoints(String collection) {
-    return calls.get(Calls.collectionPath(collection) + "/checkpoints", CheckpointList.class);
+    return calls.get(ApiCalls.collectionPath(collection) + "/checkpoints", CheckpointList.class);
   }
 
   /** Serves a checkpoint's rows again as a new version, and returns the change's number. */
@@ -182,7 +183,7 @@ public final class Admin {
     return calls
         .change(
             "POST",
-            Calls.collectionPath(collection) + "/rollback",
+            ApiCalls.collectionPath(collection) + "/rollback",
             new RollbackRequest(checkpoint),
             WriteResponse.class)
         .change();
@@ -196,7 +197,7 @@ public final class Admin {
   private CollectionStatus onCollection(
       String method, String collection, String rest, @Nullable Object body) {
     return calls.change(
-        method, Calls.collectionPath(collection) + rest, body, CollectionStatus.class);
+        method, ApiCalls.collectionPath(collection) + rest, body, CollectionStatus.class);
   }
 
   /** All of them, by name. */
@@ -267,27 +268,28 @@ public final class Admin {
   /** A retained version's segments and indexes. */
   public VersionListing version(String collection, long version) {
     return calls.get(
-        Calls.collectionPath(collection) + "/versions/" + version, VersionListing.class);
+        ApiCalls.collectionPath(collection) + "/versions/" + version, VersionListing.class);
   }
 
   /** Current with the places and checksums of its objects, for a pipeline to compact or swap. */
   public Version currentPieces(String collection) {
-    return calls.get(Calls.collectionPath(collection) + "/versions/current/pieces", Version.class);
+    return calls.get(
+        ApiCalls.collectionPath(collection) + "/versions/current/pieces", Version.class);
   }
 
   /** As {@link #currentPieces}, with the saved changes that are not yet served. Its number is 0. */
   public Version savedPieces(String collection) {
-    return calls.get(Calls.collectionPath(collection) + "/versions/saved/pieces", Version.class);
+    return calls.get(ApiCalls.collectionPath(collection) + "/versions/saved/pieces", Version.class);
   }
 
   /** What a pipeline needs to build this collection's segments. */
   public BuildRules buildRules(String collection) {
-    return calls.get(Calls.collectionPath(collection) + "/build-rules", BuildRules.class);
+    return calls.get(ApiCalls.collectionPath(collection) + "/build-rules", BuildRules.class);
   }
 
   /** Where a recent or slow write spent its time. */
   public ChangeTrace trace(String collection, long change) {
-    return calls.get(Calls.collectionPath(collection) + "/changes/" + change, ChangeTrace.class);
+    return calls.get(ApiCalls.collectionPath(collection) + "/changes/" + change, ChangeTrace.class);
   }
 
   /** The slowest writes of the last hour, the slowest first. */

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * search leave its entries because they are busy: any other node would only forward it to them.
  *
  * <p>A call that changes something takes each retry after a pause from a {@link RetryBudget}.
+ *
+ * <p>A 401 or 403 that follows an attempt with no answer is reported as {@code unavailable}, since
+ * that attempt may have taken effect.
  */
 final class Attempts {
   private static final int PROMPT_HEDGES = 2;
@@ -65,7 +68,7 @@ final class Attempts {
 
   private sealed interface Outcome {}
 
-  private record Answered(Attempt attempt, Reply reply) implements Outcome {}
+  private record Answered(Attempt attempt, ApiReply reply) implements Outcome {}
 
   private record Failed(Attempt attempt, TidemarkException failure) implements Outcome {}
 
@@ -73,7 +76,7 @@ final class Attempts {
   private final HedgeBudget hedges;
   private final @Nullable RetryBudget retries;
   private final Supplier<List<Node>> preferred;
-  private final Request request;
+  private final ApiRequest request;
   private final Consumer<Setback> setbacks;
   private final Duration timeout;
   private final long deadline;
@@ -98,7 +101,7 @@ final class Attempts {
       HedgeBudget hedges,
       @Nullable RetryBudget retries,
       Supplier<List<Node>> preferred,
-      Request request,
+      ApiRequest request,
       Consumer<Setback> setbacks,
       Duration timeout) {
     this.setbacks = setbacks;
@@ -112,7 +115,7 @@ final class Attempts {
   }
 
   /** A successful reply. Otherwise it throws the refusal, or a timeout if there was none. */
-  Reply run() {
+  ApiReply run() {
     try {
       return untilAnswered();
     } catch (InterruptedException e) {
@@ -123,7 +126,7 @@ final class Attempts {
     }
   }
 
-  private Reply untilAnswered() throws InterruptedException {
+  private ApiReply untilAnswered() throws InterruptedException {
     long patience = request.patience().toNanos();
     start();
     long wait = patience;
@@ -137,7 +140,7 @@ final class Attempts {
         }
       }
       switch (outcome) {
-        case Answered(Attempt attempt, Reply reply) -> {
+        case Answered(Attempt attempt, ApiReply reply) -> {
           running.remove(attempt);
           if (retries != null) {
             retries.succeeded();
@@ -336,7 +339,7 @@ final class Attempts {
   private void send(Node node) {
     CallToken token = request.token();
     if (token != null && token.isGivenUp()) {
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, Calls.ABORTED);
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, ApiCalls.ABORTED);
     }
     WriteToken borne = token == null ? WriteToken.NONE : token.forAttempt();
     lastStart = System.nanoTime();
@@ -348,7 +351,7 @@ final class Attempts {
   private Outcome exchange(Attempt attempt) {
     Node node = attempt.node;
     try {
-      Reply reply =
+      ApiReply reply =
           nodes.exchange(
               node, request.token() == null ? request : request.bearing(attempt.borne), deadline);
       if (reply.isFromStranger()) {

@@ -63,7 +63,7 @@ final class Connections implements AutoCloseable {
    * Waits for a connection for half the time that is left. Otherwise, in a long line, every request
    * would get its turn just as it ran out of time, and break a connection for nothing.
    */
-  Reply exchange(Request request, long deadline) throws IOException, InterruptedException {
+  ApiReply exchange(ApiRequest request, long deadline) throws IOException, InterruptedException {
     if (!turns.tryAcquire((deadline - System.nanoTime()) / 2, TimeUnit.NANOSECONDS)) {
       throw new TidemarkException(
           ErrorCode.OVERLOADED, "all of this client's connections to " + url + " are in use");
@@ -75,7 +75,7 @@ final class Connections implements AutoCloseable {
     }
   }
 
-  private Reply exchangeInTurn(Request request) throws IOException {
+  private ApiReply exchangeInTurn(ApiRequest request) throws IOException {
     Idle reused = takeIdle();
     if (reused != null) {
       try {
@@ -92,7 +92,7 @@ final class Connections implements AutoCloseable {
       }
     }
     DefaultBHttpClientConnection fresh = connect();
-    Reply stranger = learnt ? strangerAt(fresh, request) : null;
+    ApiReply stranger = learnt ? strangerAt(fresh, request) : null;
     return stranger != null ? stranger : exchange(fresh, request);
   }
 
@@ -100,21 +100,22 @@ final class Connections implements AutoCloseable {
    * Anything may listen at an address that was learnt long ago. It is sent no token and no rows
    * until it has said, on this connection, that it is of the request's cluster.
    */
-  private @Nullable Reply strangerAt(DefaultBHttpClientConnection connection, Request request)
+  private @Nullable ApiReply strangerAt(DefaultBHttpClientConnection connection, ApiRequest request)
       throws IOException {
-    var greeting = new Request("GET", "/healthz", Map.of(), new byte[0], request.patience());
-    Reply reply = roundTrip(connection, greeting.meantFor(request.headers().get(Headers.CLUSTER)));
+    var greeting = new ApiRequest("GET", "/healthz", Map.of(), new byte[0], request.patience());
+    ApiReply reply =
+        roundTrip(connection, greeting.meantFor(request.headers().get(Headers.CLUSTER)));
     if (reply.ok() && reply.cluster() != null) {
       return null;
     }
     connection.close(CloseMode.IMMEDIATE);
-    return new Reply(
+    return new ApiReply(
         ErrorCode.WRONG_CLUSTER.httpStatus(), new byte[0], null, null, reply.cluster());
   }
 
-  private Reply exchange(DefaultBHttpClientConnection connection, Request request)
+  private ApiReply exchange(DefaultBHttpClientConnection connection, ApiRequest request)
       throws IOException {
-    Reply reply = roundTrip(connection, request);
+    ApiReply reply = roundTrip(connection, request);
     if (connection.isOpen()) {
       release(connection);
     }
@@ -122,7 +123,7 @@ final class Connections implements AutoCloseable {
   }
 
   /** Closes the connection unless it can be used again. */
-  private Reply roundTrip(DefaultBHttpClientConnection connection, Request request)
+  private ApiReply roundTrip(DefaultBHttpClientConnection connection, ApiRequest request)
       throws IOException {
     var message = new BasicClassicHttpRequest(request.method(), request.path());
     message.addHeader("Host", url.getRawAuthority());
@@ -141,7 +142,7 @@ final class Connections implements AutoCloseable {
       reusable = !"close".equalsIgnoreCase(header(response, "Connection"));
       // Entries of a cluster that is not named could not be told from strangers.
       String cluster = header(response, Headers.CLUSTER);
-      return new Reply(
+      return new ApiReply(
           response.getCode(),
           body == null ? new byte[0] : body,
           cluster == null ? null : header(response, Headers.ENTRIES),

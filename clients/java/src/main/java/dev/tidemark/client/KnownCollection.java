@@ -17,7 +17,7 @@ final class KnownCollection {
 
   private record Given(WriteToken token, long atNanos) {}
 
-  final Window window = new Window();
+  final InFlightWindow window = new InFlightWindow();
   final SeenVersion seen = new SeenVersion();
   private final String searchPath;
   private volatile List<Node> entries = List.of();
@@ -26,7 +26,7 @@ final class KnownCollection {
   private volatile long refreshedAt = System.nanoTime() - REFRESH_NANOS;
 
   KnownCollection(String name) {
-    searchPath = Calls.collectionPath(name) + "/search";
+    searchPath = ApiCalls.collectionPath(name) + "/search";
   }
 
   String queryPath() {

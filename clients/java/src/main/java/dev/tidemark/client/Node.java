@@ -37,10 +37,10 @@ final class Node implements AutoCloseable {
     return url;
   }
 
-  Reply exchange(Request request, long deadline) throws IOException, InterruptedException {
+  ApiReply exchange(ApiRequest request, long deadline) throws IOException, InterruptedException {
     inFlight.incrementAndGet();
     try {
-      Reply reply = connections.exchange(request, deadline);
+      ApiReply reply = connections.exchange(request, deadline);
       if (reply.isFromStranger()) {
         avoid();
         lostTo = reply.cluster() == null ? List.of() : List.of(reply.cluster().split(" ", -1));

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An address may pass to another cluster, so each request names the cluster that answered first.
  * The client moves to another, as after a restore, only when most of the given addresses have
  * passed to that one and no other address answers.
+ *
+ * <p>The token goes to an address that the client has learnt only after that has named the cluster.
  */
 final class Nodes implements AutoCloseable {
   private final Map<String, Node> byUrl = new ConcurrentHashMap<>();
@@ -37,10 +39,10 @@ final class Nodes implements AutoCloseable {
     seeds.forEach(seed -> node(scheme + seed.getRawAuthority(), false));
   }
 
-  Reply exchange(Node node, Request request, long deadline)
+  ApiReply exchange(Node node, ApiRequest request, long deadline)
       throws IOException, InterruptedException {
     String named = cluster.get();
-    Reply reply = node.exchange(request.meantFor(named), deadline);
+    ApiReply reply = node.exchange(request.meantFor(named), deadline);
     if (reply.isFromStranger()) {
       if (node.learnt && byUrl.values().remove(node)) {
         all.remove(node);

@@ -48,7 +48,7 @@ public final class TidemarkClient implements AutoCloseable {
   /** Past a search's own timeout, so that the entry's explanation can arrive. */
   private static final long SEARCH_GRACE_MS = 250;
 
-  private final Calls calls;
+  private final ApiCalls calls;
   private final KeySequence keys = new KeySequence(new SecureRandom()::nextLong);
   private final boolean carryVersions;
   private final boolean routeToEntries;
@@ -56,7 +56,8 @@ public final class TidemarkClient implements AutoCloseable {
   private final Map<String, KnownCollection> collections = new ConcurrentHashMap<>();
 
   private TidemarkClient(Builder builder) {
-    calls = new Calls(builder.urls, builder.tls, builder.token, builder.timeout, builder.setbacks);
+    calls =
+        new ApiCalls(builder.urls, builder.tls, builder.token, builder.timeout, builder.setbacks);
     carryVersions = builder.carryVersions;
     routeToEntries = builder.routeToEntries;
     hedgeAfter = builder.hedgeAfter;
@@ -105,7 +106,7 @@ public final class TidemarkClient implements AutoCloseable {
         versionOf);
   }
 
-  private Reply search(KnownCollection known, SearchCall search) {
+  private ApiReply search(KnownCollection known, SearchCall search) {
     Duration limit = Duration.ofMillis(search.timeoutMs() + SEARCH_GRACE_MS);
     if (search.minChange() != 0) {
       // It may wait for its change, which must not hold up searches that current can answer.
@@ -120,10 +121,10 @@ public final class TidemarkClient implements AutoCloseable {
     }
   }
 
-  private Reply send(KnownCollection known, SearchCall search, Duration limit) {
+  private ApiReply send(KnownCollection known, SearchCall search, Duration limit) {
     boolean askForEntries = routeToEntries && known.wantsEntries();
     var request =
-        new Request(
+        new ApiRequest(
             "POST",
             switch (search) {
               case SearchRequest _ -> known.searchPath();
@@ -133,7 +134,7 @@ public final class TidemarkClient implements AutoCloseable {
             askForEntries ? calls.headersWith(Headers.WANT_ENTRIES, "1") : calls.headers(),
             Json.write(search),
             hedgeAfter);
-    Reply reply = calls.send(request, known::entries, limit);
+    ApiReply reply = calls.send(request, known::entries, limit);
     if (askForEntries && reply.entries() != null) {
       known.setEntries(calls.nodes().learn(reply.entries()));
     }
@@ -148,7 +149,7 @@ public final class TidemarkClient implements AutoCloseable {
    * Every page of a search, each fetched when it is needed. With {@code pin}, all of one version.
    */
   public Stream<SearchResponse> pages(String collection, SearchRequest first) {
-    return StreamSupport.stream(new Pages(first, page -> search(collection, page)), false);
+    return StreamSupport.stream(new CursorPages(first, page -> search(collection, page)), false);
   }
 
   /** Saves a batch exactly once, and returns its change number, for {@code minChange}. */
@@ -243,13 +244,14 @@ public final class TidemarkClient implements AutoCloseable {
     if (routeToEntries && known.wantsEntriesForWrites()) {
       headers.put(Headers.WANT_ENTRIES, "1");
     }
-    String path = Calls.collectionPath(collection) + call;
+    String path = ApiCalls.collectionPath(collection) + call;
     var token = new CallToken(known.writeToken());
-    Reply reply;
+    ApiReply reply;
     try {
       reply =
           calls.send(
-              new Request("POST", path, headers, body, patience, token), known::entriesForWrites);
+              new ApiRequest("POST", path, headers, body, patience, token),
+              known::entriesForWrites);
     } catch (TidemarkException e) {
       known.setWriteToken(null);
       throw e;

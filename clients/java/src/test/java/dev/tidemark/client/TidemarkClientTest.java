@@ -232,7 +232,7 @@ class TidemarkClientTest {
     mayAnswer.release();
     client.search("hot", patient);
     var searches = Stream.generate(() -> client.searchAsync("hot", patient)).limit(400).toList();
-    arrived.acquireUninterruptibly(1 + Window.PER_ENTRY);
+    arrived.acquireUninterruptibly(1 + InFlightWindow.PER_ENTRY);
 
     assertThat(client.search("quiet", ALL).version()).isEqualTo(1);
     assertThatThrownBy(() -> client.search("hot", ALL.toBuilder().timeoutMs(100).build()))
@@ -333,7 +333,8 @@ class TidemarkClientTest {
     Node answered = nodes.learn(alive.url()).getFirst();
     long lastTry = System.nanoTime();
     answered.exchange(
-        new Request("GET", "/", Map.of(), new byte[0], Duration.ZERO), lastTry + 60_000_000_000L);
+        new ApiRequest("GET", "/", Map.of(), new byte[0], Duration.ZERO),
+        lastTry + 60_000_000_000L);
     assertThat(
             Stream.generate(() -> nodes.choose(List.of(), zone.subList(0, 1), lastTry)).limit(50))
         .containsOnly(answered);

@@ -1,7 +1,5 @@
 package dev.tidemark.model;
 
-import java.util.stream.Stream;
-
 /**
  * Which patches are <em>column patches</em>, and what they cost a copy. Such a patch leaves its row
  * where it is, with its indexes. The copy puts the new values in <em>layers</em> over the columns
@@ -22,10 +20,9 @@ public final class ColumnPatches {
 
   private ColumnPatches() {}
 
-  /** Whether a patch that sets or removes just these fields is a column patch. */
-  public static boolean covers(Stream<Field> named) {
-    return named.allMatch(
-        field -> field.type() != FieldType.TEXT && field.type() != FieldType.VECTOR);
+  /** A patch that sets or removes only such fields is a column patch. */
+  public static boolean covers(Field field) {
+    return field.type() != FieldType.TEXT && field.type() != FieldType.VECTOR;
   }
 
   /** What any column patch may add to the layers, in a collection of so many fields. */

@@ -2,6 +2,7 @@ package dev.tidemark.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** How a field's index is built. A change of settings rolls through the live segments. */
@@ -20,13 +21,15 @@ public sealed interface IndexSettings {
   record Text(
       String analyzer, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer revision)
       implements IndexSettings {
+    private static final Pattern BEFORE_REVISION = Pattern.compile("@(?=\\d{1,9}$)");
+
     public Text(String analyzer) {
       this(analyzer, null);
     }
 
     /** Reads a {@link #fullName}. */
     public static Text named(String fullName) {
-      String[] parts = fullName.split("@(?=\\d{1,9}$)", 2);
+      String[] parts = BEFORE_REVISION.split(fullName, 2);
       return new Text(parts[0], parts.length == 1 ? null : Integer.valueOf(parts[1]));
     }
 

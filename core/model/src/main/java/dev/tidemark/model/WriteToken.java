@@ -13,11 +13,11 @@ import java.util.regex.Pattern;
  * @param epoch the upload epoch. The token expires when that closes.
  * @param revision counts the times that a collection was created, dropped or given settings, and
  *     that a node or cell was drained or forgotten
- * @param passage names the one request that a node is passing on with it, so that the node can
+ * @param requestId names the one request that a node is passing on with it, so that the node can
  *     fence that request and leave the call's others. It is 0 in a token that a client holds.
  * @param lent whether that request came without a token, so that the node has supplied this one
  */
-public record WriteToken(long epoch, long revision, long passage, boolean lent) {
+public record WriteToken(long epoch, long revision, long requestId, boolean lent) {
   /** Borne by a caller that has no token yet. It is always refused, and so fetches one. */
   public static final WriteToken NONE = new WriteToken(-1, -1);
 
@@ -31,7 +31,7 @@ public record WriteToken(long epoch, long revision, long passage, boolean lent) 
   }
 
   /** The same moment, as a node passes it on for one request. */
-  public WriteToken inPassage(long id) {
+  public WriteToken forRequest(long id) {
     return equals(NONE) ? this : new WriteToken(epoch, revision, id, false);
   }
 

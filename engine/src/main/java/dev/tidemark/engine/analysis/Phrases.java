@@ -9,46 +9,65 @@ public final class Phrases {
   /** {@link Joiner} joins words without digits only if both are shorter than this. */
   private static final int LONG_WORD = 4;
 
+  private static final int EDGE_BITS = 3;
+
   private Phrases() {}
 
   /** Where the phrase that starts at {@code from} ends: at a space, or at the end of the text. */
   public static int end(byte[] utf8, int from, int to) {
-    boolean plain = true;
-    for (int at = from; at < to; at++) {
-      if (utf8[at] != ' ') {
-        plain &= isPlain(utf8[at]);
-      } else if (plain && parts(utf8, from, at, to) && isPlainWord(utf8, at + 1, to)) {
-        return at;
-      } else {
-        plain = true;
+    int end = endOfWord(utf8, from, to);
+    for (int edges = edgesOf(utf8, from, end); end < to; ) {
+      int nextEnd = endOfWord(utf8, end + 1, to);
+      int next = edgesOf(utf8, end + 1, nextEnd);
+      if (parts(edges, next)) {
+        break;
       }
+      end = nextEnd;
+      edges = next;
     }
-    return to;
+    return end;
   }
 
-  /** Whether letters stand on both sides of a space, and enough of them on one. */
-  private static boolean parts(byte[] utf8, int from, int space, int to) {
-    int before = 0;
-    while (before < LONG_WORD && space - before > from && isLetter(utf8[space - before - 1])) {
-      before++;
+  /**
+   * All that {@link #parts} needs to know of a word: how many letters begin it and end it, or none
+   * unless it is plain. It is below 64.
+   */
+  public static int edgesOf(byte[] utf8, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (!isPlain(utf8[at])) {
+        return 0;
+      }
     }
-    int after = 0;
-    int wanted = before == LONG_WORD ? 1 : LONG_WORD;
-    while (after < wanted && space + after + 1 < to && isLetter(utf8[space + after + 1])) {
-      after++;
+    int most = Math.min(LONG_WORD, to - from);
+    int first = 0;
+    while (first < most && isLetter(utf8[from + first])) {
+      first++;
+    }
+    int last = 0;
+    while (last < most && isLetter(utf8[to - last - 1])) {
+      last++;
     }
     // The x of 12 inch x 16 inch belongs to the size.
-    boolean times = space + 2 < to && (utf8[space + 1] | 0x20) == 'x' && !isLetter(utf8[space + 2]);
-    return before > 0 && after == wanted && !times;
+    boolean times = first == 1 && (utf8[from] | 0x20) == 'x';
+    return last << EDGE_BITS | (times ? 0 : first);
   }
 
-  private static boolean isPlainWord(byte[] utf8, int from, int to) {
-    for (int at = from; at < to && utf8[at] != ' '; at++) {
-      if (!isPlain(utf8[at])) {
-        return false;
-      }
+  /**
+   * Whether a phrase ends between two words with these {@link #edgesOf edges}: letters stand on
+   * both sides of the space, and enough of them on one.
+   */
+  public static boolean parts(int left, int right) {
+    int before = left >> EDGE_BITS;
+    int after = right & ((1 << EDGE_BITS) - 1);
+    return Math.min(before, after) > 0 && Math.max(before, after) == LONG_WORD;
+  }
+
+  private static int endOfWord(byte[] utf8, int from, int to) {
+    int end = from;
+    while (end < to && utf8[end] != ' ') {
+      end++;
     }
-    return true;
+    return end;
   }
 
   /** ASCII, and no digit. */

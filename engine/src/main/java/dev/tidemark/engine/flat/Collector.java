@@ -107,7 +107,7 @@ final class Collector {
    * Plans the present segment, where every row of these shards is a candidate. Returns those that
    * are yet to be put through {@link #block}, which are none if it has taken the matches at once.
    */
-  RowSource plan(ShardSet shards, @Nullable Booster booster) throws IOException {
+  CandidateSource plan(ShardSet shards, @Nullable Booster booster) throws IOException {
     Pass present = Objects.requireNonNull(pass);
     int rows = present.segment.rows.size();
     List<ColumnFilter> all = present.filters();
@@ -115,7 +115,7 @@ final class Collector {
     all.sort((a, b) -> a.count() - b.count());
     int most = all.isEmpty() ? rows : all.getFirst().count();
     if (most == 0) {
-      return RowSource.NONE;
+      return CandidateSource.NONE;
     }
     boolean whole = present.segment.isAllIn(shards);
     boolean masks = whole && rows >= LEAST_MASKED_ROWS && most > rows / BROAD;
@@ -127,10 +127,10 @@ final class Collector {
         return present.filteredAlready(matches.mask());
       }
       takeAtOnce(present, shards, matches, booster);
-      return RowSource.NONE;
+      return CandidateSource.NONE;
     }
     if (all.isEmpty() || most > rows / SELECTIVE) {
-      return RowSource.ALL;
+      return CandidateSource.ALL;
     }
     marks = FixedBitSet.ensureCapacity(marks, rows);
     return all.removeFirst().rows(marks);
@@ -312,10 +312,10 @@ final class Collector {
     }
 
     /** Gives the rows of a mask, which have passed all filters. */
-    RowSource filteredAlready(FixedBitSet mask) {
+    CandidateSource filteredAlready(FixedBitSet mask) {
       filters = List.of();
       joinedFilters = List.of();
-      return RowSource.of(mask);
+      return CandidateSource.of(mask);
     }
 
     List<ColumnFilter> filters() {

@@ -173,7 +173,7 @@ final class Column {
   }
 
   /** The rows of one ordinal. */
-  RowSource rowsOf(int ordinal) {
+  CandidateSource rowsOf(int ordinal) {
     return new RowList(byOrdinal, start(ordinal), start(ordinal + 1));
   }
 

@@ -23,7 +23,7 @@ sealed interface ColumnFilter permits OrdinalFilter, LayeredFilter {
   int bestRank(ValueOrder order);
 
   /** The rows that pass, at a cost set by their number. It may overwrite {@code marks}. */
-  RowSource rows(FixedBitSet marks);
+  CandidateSource rows(FixedBitSet marks);
 
   /** A new mask of the rows that pass, live or not. */
   FixedBitSet mask();

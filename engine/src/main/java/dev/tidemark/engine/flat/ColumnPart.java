@@ -65,11 +65,11 @@ record ColumnPart(Column column, Layer.@Nullable Cells cells, int offset, Sparse
   }
 
   /** Those of one ordinal, in order. */
-  RowSource rowsOf(int ordinal) {
+  CandidateSource rowsOf(int ordinal) {
     if (cells == null && newer.length == 0) {
       return column.rowsOf(ordinal);
     }
-    RowSource indexes = column.rowsOf(ordinal);
+    CandidateSource indexes = column.rowsOf(ordinal);
     return (block, from, to) -> {
       int end = countBefore(to);
       for (int next = countBefore(from); next < end && !block.isFull(); ) {

@@ -35,11 +35,27 @@ final class Distinct {
     return size;
   }
 
+  /** Makes room for so many strings in one step. */
+  void expect(int count) {
+    if (4 * count > slots.length) {
+      growTo(BitUtil.nextHighestPowerOfTwo(4 * count));
+    }
+  }
+
+  /** A string's number, or -1 if it has none. */
+  int find(byte[] text) {
+    return numberOf(text, 0, text.length, false);
+  }
+
   int numberOf(BytesRef text) {
     return numberOf(text.bytes, text.offset, text.length);
   }
 
   int numberOf(byte[] text, int from, int length) {
+    return numberOf(text, from, length, true);
+  }
+
+  private int numberOf(byte[] text, int from, int length, boolean mayAdd) {
     long key =
         length > Long.BYTES
             ? StringHelper.murmurhash3_x86_32(text, from, length, StringHelper.GOOD_FAST_HASH_SEED)
@@ -47,7 +63,7 @@ final class Distinct {
     for (int slot = slotOf(key); ; slot = (slot + 2) & (slots.length - 1)) {
       long entry = slots[slot + 1];
       if (entry == 0) {
-        return add(slot, key, text, from, length);
+        return mayAdd ? add(slot, key, text, from, length) : -1;
       }
       int number = (int) entry - 1;
       if (slots[slot] == key
@@ -146,14 +162,14 @@ final class Distinct {
     slots[slot] = key;
     slots[slot + 1] = (long) length << Integer.SIZE | size;
     if (slots.length < ROOMY_SLOTS ? 4 * size > slots.length : size > slots.length / 8 * 3) {
-      grow();
+      growTo(slots.length * (slots.length < 1 << 13 ? 4 : 2));
     }
     return size - 1;
   }
 
-  private void grow() {
+  private void growTo(int length) {
     long[] old = slots;
-    slots = new long[old.length * (old.length < 1 << 13 ? 4 : 2)];
+    slots = new long[length];
     for (int from = 0; from < old.length; from += 2) {
       if (old[from + 1] != 0) {
         int slot = slotOf(old[from]);

@@ -19,7 +19,7 @@ sealed interface FacetCounter permits ValueFacetCounter, RangeFacetCounter, Grou
 
   /** Counts many rows of a segment, through an empty block. */
   default void countAll(PassingRows matches, Block block) {
-    RowSource source = RowSource.of(matches.mask());
+    CandidateSource source = CandidateSource.of(matches.mask());
     for (int row = 0; row < matches.rows.size(); block.size = 0) {
       row = source.fill(block, row, matches.rows.size());
       count(matches.rows, block);

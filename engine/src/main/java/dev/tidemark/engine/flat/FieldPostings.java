@@ -130,7 +130,7 @@ record FieldPostings(
 
   private RowSet rowsWith(RowSet some, ColumnPart part) {
     RowSet rows = scratch.emptySet(part.segmentRows());
-    for (int value = some.next(0); value != RowSource.END; value = some.next(value + 1)) {
+    for (int value = some.next(0); value != CandidateSource.END; value = some.next(value + 1)) {
       rows.addAll(part.rowsOf(value + 1), scratch.block);
     }
     return rows;
@@ -138,7 +138,8 @@ record FieldPostings(
 
   private void scoredAlike(Supplier<TextMatcher> matches, Consumer<PostingList> found) {
     if (values == null) {
-      found.accept(streamed(matches.get().cost(), () -> RowSource.scoredAlike(matches.get())));
+      found.accept(
+          streamed(matches.get().cost(), () -> CandidateSource.scoredAlike(matches.get())));
       return;
     }
     matches
@@ -146,11 +147,12 @@ record FieldPostings(
         .forEach(
             value -> {
               int size = values.column().start(value + 2) - values.column().start(value + 1);
-              found.accept(streamed(size, () -> RowSource.scoredAlike(values.rowsOf(value + 1))));
+              found.accept(
+                  streamed(size, () -> CandidateSource.scoredAlike(values.rowsOf(value + 1))));
             });
   }
 
-  private PostingList streamed(long size, Supplier<RowSource> rows) {
+  private PostingList streamed(long size, Supplier<CandidateSource> rows) {
     return new StreamedPostings((int) Math.min(size, Integer.MAX_VALUE), scratch.block, rows);
   }
 }

@@ -238,12 +238,12 @@ public final class FlatEngine implements Engine {
             .toList();
     var vocabulary =
         new Vocabulary(
-            Segments.summaryOf(pieces, objects),
+            SearchedSegments.summaryOf(pieces, objects),
             LazySharedTerms.none(),
             spec.synonyms(),
             cache,
             null);
-    return new Segments(
+    return new SearchedSegments(
         shards, vocabulary, SharedFacets.NONE, FlatLayers.over(segments, pieces, objects), dead);
   }
 }

@@ -8,12 +8,12 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.RowLayout;
 import dev.tidemark.model.StoredObject;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +26,14 @@ record FlatLayers(CollectionSpec spec, Map<Long, LayerStack> stacks, @Nullable P
     implements Layers {
   @Override
   public List<Piece> pieces() {
-    return Stream.concat(
-            stacks.values().stream().flatMap(it -> it.kept().stream()).map(LayerStack.Kept::piece),
-            Stream.ofNullable(shared))
-        .toList();
+    var pieces = new ArrayList<Piece>();
+    for (LayerStack stack : stacks.values()) {
+      stack.kept().forEach(kept -> pieces.add(kept.piece()));
+    }
+    if (shared != null) {
+      pieces.add(shared);
+    }
+    return pieces;
   }
 
   @Override

@@ -30,7 +30,7 @@ final class FlatSlice implements Slice {
 
   private final Vocabulary vocabulary;
   private final LiveRows live;
-  private final Segments all;
+  private final SearchedSegments all;
 
   FlatSlice(
       FlatPatcher patcher,
@@ -52,7 +52,7 @@ final class FlatSlice implements Slice {
     }
     vocabulary =
         new Vocabulary(
-            Segments.summaryOf(pieces, objects),
+            SearchedSegments.summaryOf(pieces, objects),
             (previous == null ? LazySharedTerms.none() : previous.vocabulary.shared).next(segments),
             spec.synonyms(),
             cache,
@@ -65,7 +65,7 @@ final class FlatSlice implements Slice {
     if (live.layers() instanceof FlatLayers layers) {
       segments.replaceAll(layers::over);
     }
-    all = new Segments(shards, vocabulary, facets, segments, live::dead);
+    all = new SearchedSegments(shards, vocabulary, facets, segments, live::dead);
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.Int8Vector;
-import dev.tidemark.engine.JobCores;
 import dev.tidemark.engine.SpillOutput;
+import dev.tidemark.engine.parallel.JobCores;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;

@@ -33,14 +33,14 @@ final class KeywordWords {
 
   private record LiveKey(Object slice, int segment, int place, int offset) {}
 
-  private final Segments slice;
+  private final SearchedSegments slice;
   private final SearchCache cache;
   private final HeapAllowance heap;
 
   /** Each segment's place in the slice, if only live rows' values are within the limit. */
   private final IdentityHashMap<OpenSegment, Integer> crowded = new IdentityHashMap<>(0);
 
-  KeywordWords(Segments slice, SearchCache cache, HeapAllowance heap) {
+  KeywordWords(SearchedSegments slice, SearchCache cache, HeapAllowance heap) {
     this.slice = slice;
     this.cache = cache;
     this.heap = heap;

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param hidden the segment's hidden rows
  * @param rows how many rows have cells
  * @param stale at most so many of those are hidden or of other shards
+ *     <p>A patched row stays in its segment, with its indexes, and the newest of up to four layers
+ *     wins. Layers are charged to the node's budget, and go to the disk with a pinned cursor. A
+ *     patched field costs more to filter or sort by until a worker has folded its patches in.
  */
 record LayerStack(
     List<Kept> kept, @Nullable Layer recent, ShardSet shards, BitSet hidden, int rows, int stale) {
@@ -133,11 +136,15 @@ record LayerStack(
       }
     }
 
-    /** Leaves one layer of each size, and a recent one only if it {@code mayStay} and is small. */
+    /**
+     * Leaves one layer of each size, and a recent one only if it {@code mayStay} and is small. It
+     * leaves room for as many cells again, so a large merge falls to a large open, such as a
+     * flush's, and seldom to the small ones that searches wait for.
+     */
     void balance(boolean mayStay) {
       boolean stays = mayStay && recentBytes() <= RECENT_BYTES;
       int oldest = kept.size();
-      long above = stays ? 0 : recentBytes();
+      long above = stays ? 0 : recentBytes() + waitingBytes;
       for (int at = kept.size() - 1; at >= 0; at--) {
         int length = kept.get(at).layer.length();
         oldest = above > 0 && sizeOf(length) <= sizeOf(above) ? at : oldest;

@@ -136,15 +136,19 @@ final class LayerWriter {
 
   private void writeNotes() {
     var notes = new Strings.Writer(out);
-    var note = new BytesRefBuilder();
-    for (int at = 0; at < rows.length; at++) {
-      if (sources[at] < sections.size()) {
-        ((Layer.Notes) sections.get(sources[at])).byIndex().append(indexes[at], note);
-        notes.add(note.get());
-        note.clear();
-      } else {
+    for (int at = 0, end; at < rows.length; at = end) {
+      end = at + 1;
+      if (sources[at] == sections.size()) {
         notes.add(new BytesRef(fresh.get(indexes[at]).values.getFirst()));
+        continue;
       }
+      while (end < rows.length
+          && sources[end] == sources[at]
+          && indexes[end] == indexes[end - 1] + 1) {
+        end++;
+      }
+      Strings earlier = ((Layer.Notes) sections.get(sources[at])).byIndex();
+      notes.add(earlier, indexes[at], indexes[end - 1] + 1);
     }
     notes.finish();
   }

@@ -58,12 +58,12 @@ final class LayeredFilter implements ColumnFilter {
   }
 
   @Override
-  public RowSource rows(FixedBitSet marks) {
+  public CandidateSource rows(FixedBitSet marks) {
     if (count() > column.rows() / ROWS_PER_MARK) {
-      return RowSource.of(mask());
+      return CandidateSource.of(mask());
     }
     marks.clear();
-    return RowSource.of(markPassing(marks));
+    return CandidateSource.of(markPassing(marks));
   }
 
   @Override

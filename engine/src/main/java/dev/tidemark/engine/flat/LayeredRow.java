@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.Layers.Outcome;
-import dev.tidemark.engine.MeasuredFields;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.SortableBytes;
 import dev.tidemark.engine.flat.LayerWriter.Cell;
+import dev.tidemark.engine.values.MeasuredFields;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.io.IOException;
@@ -167,7 +167,27 @@ final class LayeredRow implements MeasuredFields {
 
   @Override
   public long mostRawBytes() {
-    return stored() instanceof MeasuredFields it ? cellBytes() + it.mostRawBytes() : rawBytes();
+    return stored() instanceof MeasuredFields it ? mostCellBytes() + it.mostRawBytes() : rawBytes();
+  }
+
+  /** It looks for the row only in those layers whose cells may differ in length. */
+  private long mostCellBytes() {
+    long bytes = 0;
+    for (Layer layer : rows.layers()) {
+      for (int section = 0; section < layer.sections(); section++) {
+        int slot = layer.slotOf(section);
+        if (layer.find(slot) instanceof Layer.Cells cells) {
+          if (cells.column().isMulti()
+              || fields().get(Layer.placeOf(slot)).type() == FieldType.KEYWORD) {
+            int index = cells.rows().indexOf(row);
+            bytes += index < 0 ? 0 : StoredRows.valueBytes(cells.column(), index);
+          } else {
+            bytes += 1 + Long.BYTES;
+          }
+        }
+      }
+    }
+    return bytes;
   }
 
   private long cellBytes() {

@@ -38,7 +38,7 @@ final class ListedPostings implements PostingList {
       return;
     }
     var list = new RowList(rows, 0, count);
-    for (int row = wanted.next(0); row != RowSource.END; row = wanted.next(row + 1)) {
+    for (int row = wanted.next(0); row != CandidateSource.END; row = wanted.next(row + 1)) {
       if (list.seek(row) == row) {
         into.add(row);
       }
@@ -46,7 +46,7 @@ final class ListedPostings implements PostingList {
   }
 
   @Override
-  public void score(Batch batch) {
+  public void score(CandidateBatch batch) {
     int found = unscored.seek(batch.rows[0]) < batch.end() ? find(batch) : 0;
     batch.found = found;
     // In loops of their own, the reads wait for memory together.
@@ -60,7 +60,7 @@ final class ListedPostings implements PostingList {
   }
 
   /** Puts the places in this list of a batch's rows into its scratch space, and counts them. */
-  private int find(Batch batch) {
+  private int find(CandidateBatch batch) {
     int from = unscored.place();
     int to = unscored.placeOf(batch.end());
     int found = 0;

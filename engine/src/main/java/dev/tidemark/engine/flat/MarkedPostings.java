@@ -19,7 +19,7 @@ record MarkedPostings(RowSet rows, int size, @Nullable Numbers lengths, LengthNo
   }
 
   @Override
-  public void score(Batch batch) {
+  public void score(CandidateBatch batch) {
     long[] words = rows.words;
     int found = 0;
     for (int i = 0; i < batch.size; i++) {

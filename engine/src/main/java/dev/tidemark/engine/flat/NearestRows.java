@@ -132,7 +132,7 @@ final class NearestRows {
       context.checkDeadline();
       next = new Scan(first.segment);
     }
-    RowSource source = RowSource.of(matches);
+    CandidateSource source = CandidateSource.of(matches);
     for (int row = 0; row < rows; block.size = 0) {
       row = source.fill(block, row, rows);
       next.offer(block, ceiling);

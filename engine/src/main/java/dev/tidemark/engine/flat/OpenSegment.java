@@ -5,7 +5,7 @@ import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.Patcher;
 import dev.tidemark.engine.PieceRows;
-import dev.tidemark.engine.TailParts;
+import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;

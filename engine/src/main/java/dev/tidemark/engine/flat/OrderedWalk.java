@@ -89,7 +89,7 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
   }
 
   private void offerEach(BitSetIterator rows) {
-    for (int row = rows.nextDoc(); row != RowSource.END; row = rows.nextDoc()) {
+    for (int row = rows.nextDoc(); row != CandidateSource.END; row = rows.nextDoc()) {
       if (matches.has(row)) {
         offerByScore(row, scoreOf(row));
       }
@@ -157,7 +157,7 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
   }
 
   private void offerAll(Block block) {
-    RowSource source = RowSource.of(matches.mask());
+    CandidateSource source = CandidateSource.of(matches.mask());
     for (int row = 0; row < matches.rows.size(); block.size = 0) {
       row = source.fill(block, row, matches.rows.size());
       for (int i = 0; i < block.size; i++) {

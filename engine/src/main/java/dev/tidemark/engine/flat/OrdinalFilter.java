@@ -59,13 +59,13 @@ final class OrdinalFilter implements ColumnFilter {
   }
 
   @Override
-  public RowSource rows(FixedBitSet marks) {
+  public CandidateSource rows(FixedBitSet marks) {
     resolve();
     if (listed == null && lowest == highest) {
       return column.rowsOf(lowest);
     }
     marks.clear();
-    return RowSource.of(markPassing(marks));
+    return CandidateSource.of(markPassing(marks));
   }
 
   @Override

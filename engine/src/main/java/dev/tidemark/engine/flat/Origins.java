@@ -1,9 +1,9 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.RowFields;
-import dev.tidemark.engine.FieldValues;
-import dev.tidemark.engine.PackedRows;
 import dev.tidemark.engine.SealedRow;
+import dev.tidemark.engine.values.FieldValues;
+import dev.tidemark.engine.values.PackedRows;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -100,7 +100,7 @@ final class PhraseFilter implements Restriction {
   }
 
   private static int nextCandidate(List<InField> open, int from) {
-    int next = RowSource.END;
+    int next = CandidateSource.END;
     for (InField field : open) {
       next = Math.min(next, field.seek.applyAsInt(from));
     }

@@ -15,6 +15,9 @@ sealed interface PostingList permits ListedPostings, MarkedPostings, StreamedPos
     markAll(into);
   }
 
-  /** Has a batch {@link Batch#found note} those of its rows that it has. Batches come in order. */
-  void score(Batch batch);
+  /**
+   * Has a batch {@link CandidateBatch#found note} those of its rows that it has. Batches come in
+   * order.
+   */
+  void score(CandidateBatch batch);
 }

@@ -51,7 +51,16 @@ final class PostingsBuffer {
 
   /** Adds a row with this text, or array of texts. */
   void add(BytesRefBuilder text) {
-    lengths.add(analysed.count(text));
+    endRow(analysed.count(text));
+  }
+
+  /** Adds a row whose text is stored as {@link Texts#words}. */
+  void add(Texts texts, int row) {
+    endRow(analysed.count(texts, row));
+  }
+
+  private void endRow(int length) {
+    lengths.add(length);
     ends.add(postings);
     rowStart = postings;
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
@@ -30,18 +31,24 @@ final class PostingsMerge {
   private Bundle bundle = new Bundle();
   private final int[] lengths;
 
-  // The present term's rows, and by row how often it repeats there.
+  // The present term's rows.
   private final int[] rows;
   private int count;
   private int lists;
-  private final char[] repeats;
-  private int mostRepeats;
   private final long[] bits;
+
+  /**
+   * Those of them that repeat it, each above how often. An array by row would cost two misses of
+   * the cache for every posting.
+   */
+  private final LongArrayList repeating = new LongArrayList();
+
+  private int mostRepeats;
 
   PostingsMerge(int rowCount) {
     lengths = new int[rowCount];
     rows = new int[rowCount];
-    repeats = new char[rowCount];
+
     bits = new long[Math.ceilDiv(rowCount, Long.SIZE)];
   }
 
@@ -86,6 +93,7 @@ final class PostingsMerge {
     count = 0;
     mostRepeats = 0;
     lists = 0;
+    repeating.elementsCount = 0;
     having.forEach(Terms::addRows);
     if (lists > 1 && count > rows.length / DENSE_SHARE) {
       orderThroughBits();
@@ -115,8 +123,11 @@ final class PostingsMerge {
     for (int i = 0; i < count; i++) {
       out.writeLowBytes(rows[i], rowWidth);
     }
-    for (int i = 0; repeatsWidth > 0 && i < count; i++) {
-      out.writeLowBytes(repeats[rows[i]], repeatsWidth);
+    Arrays.sort(repeating.buffer, 0, repeating.size());
+    for (int i = 0, next = 0; repeatsWidth > 0 && i < count; i++) {
+      boolean repeats =
+          next < repeating.size() && repeating.get(next) >>> Character.SIZE == rows[i];
+      out.writeLowBytes(repeats ? (char) repeating.get(next++) : 0, repeatsWidth);
     }
   }
 
@@ -129,7 +140,7 @@ final class PostingsMerge {
    * Small indexes whose terms are matched by hashing. They share most of them, and passing each
    * through a queue of 200 indexes tripled the time of a compaction.
    */
-  private final class Bundle extends Terms {
+  private static final class Bundle extends Terms {
     private static final int NONE = -1;
 
     private Distinct terms = new Distinct();
@@ -147,9 +158,7 @@ final class PostingsMerge {
     int add(Source source) {
       for (int number = 0; number < source.index.size(); number++) {
         int place = source.index.placeOf(number);
-        count = 0;
-        source.addRowsAt(place);
-        if (count > 0) {
+        if (source.keepsRowAt(place)) {
           int term = terms.numberOf(new BytesRef(source.index.textAt(place)));
           if (term == lastEntries.size()) {
             lastEntries.add(NONE);
@@ -186,7 +195,7 @@ final class PostingsMerge {
     }
   }
 
-  private final class Source extends Terms implements TextIndex.Postings {
+  private final class Source extends Terms {
     private final TextIndex index;
     private final int[] newRows;
     private int term = -1;
@@ -210,18 +219,34 @@ final class PostingsMerge {
       addRowsAt(index.placeOf(term));
     }
 
-    void addRowsAt(int place) {
-      lists++;
-      index.forEachPosting(place, this);
+    boolean keepsRowAt(int place) {
+      Numbers listed = index.listedAt(place);
+      for (int i = 0, end = index.countAt(place); i < end; i++) {
+        if (newRows[listed.get(i)] != DROPPED) {
+          return true;
+        }
+      }
+      return false;
     }
 
-    @Override
-    public void accept(int row, int repeated) {
-      int moved = newRows[row];
-      if (moved != DROPPED) {
-        rows[count++] = moved;
-        repeats[moved] = (char) repeated;
-        mostRepeats = Math.max(mostRepeats, repeated);
+    void addRowsAt(int place) {
+      lists++;
+      Numbers listed = index.listedAt(place);
+      int kept = count;
+      for (int i = 0, end = index.countAt(place); i < end; i++) {
+        int moved = newRows[listed.get(i)];
+        if (moved != DROPPED) {
+          rows[kept++] = moved;
+        }
+      }
+      count = kept;
+      index.forEachRepeat(place, this::addRepeat);
+    }
+
+    private void addRepeat(int row, int repeats) {
+      if (newRows[row] != DROPPED) {
+        repeating.add((long) newRows[row] << Character.SIZE | repeats);
+        mostRepeats = Math.max(mostRepeats, repeats);
       }
     }
   }

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * For each start of a word that has many {@link Completions}, their rows, joined when the index is
@@ -67,6 +66,7 @@ final class PrefixLists {
             Comparator.comparingLong(cost).reversed().thenComparingInt(TermRun::from));
     dearest.addAll(TermRun.all(index).children(index));
     var lists = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+    var mostRepeats = new char[index.rows()];
     for (long left = room; left > 0 && !dearest.isEmpty(); ) {
       TermRun run = dearest.remove();
       if (run.size() < FEWEST_TERMS
@@ -77,7 +77,7 @@ final class PrefixLists {
       dearest.addAll(run.children(index));
       if (!continuesLetter(index.byteAt(run.from(), run.depth()))) {
         byte[] start = Arrays.copyOf(index.term(run.from()), run.depth());
-        byte[] list = join(index, new Completions(start, analysis));
+        byte[] list = join(index, new Completions(start, analysis), mostRepeats);
         left -= start.length + list.length + 2L * Integer.BYTES;
         if (left >= 0) {
           lists.put(start, list);
@@ -92,28 +92,35 @@ final class PrefixLists {
     return utf8 >> 6 == 0b10;
   }
 
-  private static byte[] join(TextIndex index, Completions completions) {
+  /** {@code mostRepeats} has a zero for each row, before and after. */
+  private static byte[] join(TextIndex index, Completions completions, char[] mostRepeats) {
     RowSet all = new RowSet().reset(index.rows());
-    var mostRepeats = new char[index.rows()];
+    RowSet repeating = new RowSet().reset(index.rows());
+    TextIndex.Postings note =
+        (row, repeats) -> {
+          repeating.add(row);
+          mostRepeats[row] = (char) Math.max(mostRepeats[row], repeats);
+        };
     index.findAll(
         completions,
         new Prefetch(),
         place -> {
           index.markRowsAt(place, all);
-          if (index.isRepeated(place)) {
-            index.forEachPosting(
-                place,
-                (row, repeats) -> mostRepeats[row] = (char) Math.max(mostRepeats[row], repeats));
-          }
+          index.forEachRepeat(place, note);
         });
-    int[] repeating =
-        IntStream.range(0, index.rows()).filter(row -> mostRepeats[row] > 0).toArray();
+    var rows = new int[repeating.size()];
+    var repeats = new int[rows.length];
+    for (int i = 0, row = -1; i < rows.length; i++) {
+      row = repeating.next(row + 1);
+      rows[i] = row;
+      repeats[i] = mostRepeats[row];
+      mostRepeats[row] = 0;
+    }
     var out = Scratch.HEAP.newOutput();
     Arrays.stream(all.words, 0, all.length).forEach(out::writeLong);
-    out.writeInt(repeating.length);
-    Numbers.writeWithWidth(out, IntStream.of(repeating).asLongStream().toArray());
-    Numbers.writeWithWidth(
-        out, IntStream.of(repeating).mapToLong(row -> mostRepeats[row]).toArray());
+    out.writeInt(rows.length);
+    Numbers.writeWithWidth(out, rows);
+    Numbers.writeWithWidth(out, repeats);
     return SpillOutput.arrayOf(out.read());
   }
 }

@@ -132,7 +132,7 @@ final class RankedSearch implements SegmentSearch {
 
   /** Takes rows that are known to have all the words. */
   private void collectAll(RowSet rows, QueryPlan plan, List<Clause> clauses) throws IOException {
-    Batch batch = window.batch;
+    CandidateBatch batch = window.batch;
     for (batch.start(rows); batch.advance(); ) {
       float[] scores = score(plan, clauses, true);
       unfiltered[Matches.ALL_WORDS] += batch.size;
@@ -151,7 +151,7 @@ final class RankedSearch implements SegmentSearch {
   /** Takes rows of any level, and if {@code counts} also adds their words to the census. */
   private void grade(RowSet rows, QueryPlan plan, List<Clause> clauses, boolean counts)
       throws IOException {
-    Batch batch = window.batch;
+    CandidateBatch batch = window.batch;
     for (batch.start(rows); batch.advance(); ) {
       float[] scores = score(plan, clauses, false);
       for (int i = 0; i < batch.size; i++) {
@@ -178,7 +178,7 @@ final class RankedSearch implements SegmentSearch {
   private float[] score(QueryPlan plan, List<Clause> clauses, boolean allMatch) {
     context.checkDeadline();
     window.grade(plan, clauses, allMatch);
-    Batch batch = window.batch;
+    CandidateBatch batch = window.batch;
     float[] scores = window.relevance;
     for (int i = 0; booster != null && i < batch.size; i++) {
       scores[i] = Math.min(MOST_RELEVANCE, scores[i] * booster.factor(batch.rows[i]));

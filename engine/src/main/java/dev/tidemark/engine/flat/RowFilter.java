@@ -93,7 +93,7 @@ sealed interface RowFilter extends Restriction {
         test.accept(passed);
         int kept = 0;
         if (passed.size < block.size) {
-          passed.rows[passed.size] = RowSource.END;
+          passed.rows[passed.size] = CandidateSource.END;
           // Whether a row passed is hard to predict, so nothing branches on it.
           for (int i = 0; i < block.size; i++) {
             int failed = (block.rows[i] - passed.rows[i - kept]) >>> 31;

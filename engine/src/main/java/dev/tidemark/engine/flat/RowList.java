@@ -1,7 +1,7 @@
 package dev.tidemark.engine.flat;
 
 /** Walks forward through a stored list of rising row numbers. */
-final class RowList implements RowSource {
+final class RowList implements CandidateSource {
   private final Numbers rows;
   private final int end;
 

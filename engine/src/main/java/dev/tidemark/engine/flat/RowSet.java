@@ -39,9 +39,9 @@ final class RowSet {
   }
 
   /** Adds the rows of a source through an empty block. */
-  void addAll(RowSource rows, Block block) {
-    for (int next = 0; next < RowSource.END; block.size = 0) {
-      next = rows.fill(block, next, RowSource.END);
+  void addAll(CandidateSource rows, Block block) {
+    for (int next = 0; next < CandidateSource.END; block.size = 0) {
+      next = rows.fill(block, next, CandidateSource.END);
       for (int i = 0; i < block.size; i++) {
         add(block.rows[i]);
       }
@@ -75,7 +75,7 @@ final class RowSet {
     }
   }
 
-  /** Its first row from this one on, or {@link RowSource#END}. */
+  /** Its first row from this one on, or {@link CandidateSource#END}. */
   int next(int row) {
     long wanted = -1L << row;
     for (int w = row >>> 6; w < length; w++, wanted = -1L) {
@@ -83,7 +83,7 @@ final class RowSet {
         return w * Long.SIZE + Long.numberOfTrailingZeros(words[w] & wanted);
       }
     }
-    return RowSource.END;
+    return CandidateSource.END;
   }
 
   int size() {

@@ -274,6 +274,11 @@ final class RowsObject implements RowTable {
     return ids.find(start(shard), start(shard + 1), id);
   }
 
+  @Override
+  public int[] findEach(int shard, byte[][] wanted) {
+    return ids.findEach(start(shard), start(shard + 1), wanted);
+  }
+
   /** Gallops: doubles its step until it is past the id. */
   @Override
   public int findAfter(int shard, byte[] id, int after) {

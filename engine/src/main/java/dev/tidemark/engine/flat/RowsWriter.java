@@ -3,12 +3,12 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.InvalidObjectException;
-import dev.tidemark.engine.JobCores;
-import dev.tidemark.engine.Parts;
-import dev.tidemark.engine.RepeatedSteps;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SealedRow;
 import dev.tidemark.engine.SpillOutput;
+import dev.tidemark.engine.history.RepeatedSteps;
+import dev.tidemark.engine.parallel.JobCores;
+import dev.tidemark.engine.parallel.WriteCores;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -179,8 +179,8 @@ final class RowsWriter {
   /** The parts, which are written already if that is best done side by side. */
   private List<Consumer<SpillOutput>> sideBySide(Scratch scratch) {
     if (origins.sources.isEmpty()) {
-      return Parts.areParallel(rows.size())
-          ? Parts.map(rows.size(), parts, part -> writtenAhead(part, scratch))
+      return WriteCores.areParallel(rows.size())
+          ? WriteCores.map(rows.size(), parts, part -> writtenAhead(part, scratch))
           : parts;
     }
     long storedBytes = origins.sources.stream().mapToLong(RowsObject::valuesLength).sum();

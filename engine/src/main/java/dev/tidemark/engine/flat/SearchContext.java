@@ -80,7 +80,7 @@ final class SearchContext {
     SearchRequest request = query.request();
     boolean ranked =
         (request.query() != null || !request.weights().isEmpty()) && !query.words().isEmpty();
-    SegmentSearch search = ranked ? new RankedSearch(this) : new Search(this);
+    SegmentSearch search = ranked ? new RankedSearch(this) : new SingleLevelSearch(this);
     if (ranked || query.filtersByWords()) {
       keywords.checkLimit(query);
     }

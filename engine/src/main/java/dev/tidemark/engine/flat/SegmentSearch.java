@@ -8,7 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /** One way of searching a slice, which is shown each of its segments in turn. */
-sealed interface SegmentSearch permits Search, RankedSearch, ScopedSearch, PromotingSearch {
+sealed interface SegmentSearch
+    permits SingleLevelSearch, RankedSearch, ScopedSearch, PromotingSearch {
   /** Is shown them all beforehand, to ask for what it will read of each. */
   default void prefetch(List<OpenSegment> segments) {}
 

@@ -103,7 +103,7 @@ final class SparseRows {
     return rows;
   }
 
-  RowSource all() {
+  CandidateSource all() {
     return new RowList(members, 0, size);
   }
 

@@ -1,9 +1,9 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.engine.RepeatedSteps;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.SealedRow;
 import dev.tidemark.engine.SpillOutput;
+import dev.tidemark.engine.history.RepeatedSteps;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,16 +49,14 @@ final class StoredMarks {
     if (rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.PLAIN)) {
       return;
     }
-    out.writeLong(
-        rows.stream()
-            .map(SealedRow::mark)
-            .filter(RowMark::isEdit)
-            .mapToLong(RowMark::epoch)
-            .max()
-            .orElse(0));
-    write(out, rows, mark -> mark.kind().code());
-    write(out, rows, mark -> mark.revision() + 1);
-    Numbers.writeWithWidth(out, rows.stream().mapToLong(it -> it.mark().epoch()).toArray(), roomy);
+    long newestEditEpoch = 0;
+    for (SealedRow row : rows) {
+      newestEditEpoch = Math.max(newestEditEpoch, row.mark().isEdit() ? row.mark().epoch() : 0);
+    }
+    out.writeLong(newestEditEpoch);
+    Numbers.writeWithWidth(out, ofEach(rows, mark -> mark.kind().code()));
+    Numbers.writeWithWidth(out, ofEach(rows, mark -> mark.revision() + 1));
+    Numbers.writeWithWidth(out, ofEach(rows, RowMark::epoch), roomy);
     var steps = new ArrayList<byte[]>(rows.size());
     for (SealedRow row : rows) {
       boolean repeats =
@@ -70,8 +68,12 @@ final class StoredMarks {
     Strings.write(out, steps);
   }
 
-  private static void write(SpillOutput out, List<SealedRow> rows, ToLongFunction<RowMark> number) {
-    Numbers.writeWithWidth(out, rows.stream().map(SealedRow::mark).mapToLong(number).toArray());
+  private static long[] ofEach(List<SealedRow> rows, ToLongFunction<RowMark> number) {
+    var numbers = new long[rows.size()];
+    for (int at = 0; at < numbers.length; at++) {
+      numbers[at] = number.applyAsLong(rows.get(at).mark());
+    }
+    return numbers;
   }
 
   boolean hasRoomyEpochs() {

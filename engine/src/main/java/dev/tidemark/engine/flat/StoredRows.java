@@ -3,7 +3,7 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.SortableBytes;
-import dev.tidemark.engine.StoredFields;
+import dev.tidemark.engine.values.StoredFields;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.nio.ByteBuffer;

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 final class StreamedPostings implements PostingList {
   private final int size;
   private final Block block;
-  private final Supplier<RowSource> rows;
-  private @Nullable RowSource unscored;
+  private final Supplier<CandidateSource> rows;
+  private @Nullable CandidateSource unscored;
 
   /**
    * @param block empty, and shared with other lists
    * @param rows gives them from the start, with their scores
    */
-  StreamedPostings(int size, Block block, Supplier<RowSource> rows) {
+  StreamedPostings(int size, Block block, Supplier<CandidateSource> rows) {
     this.size = size;
     this.block = block;
     this.rows = rows;
@@ -31,7 +31,7 @@ final class StreamedPostings implements PostingList {
   }
 
   @Override
-  public void score(Batch batch) {
+  public void score(CandidateBatch batch) {
     unscored = unscored == null ? rows.get() : unscored;
     batch.found = 0;
     for (int next = batch.rows[0]; next < batch.end(); block.size = 0) {

@@ -58,6 +58,16 @@ final class Strings {
       offsets.add(bytes.size());
     }
 
+    /** Adds a run of another array's strings. */
+    void add(Strings strings, int from, int to) {
+      int start = strings.offset(from);
+      int shift = bytes.size() - start;
+      for (int index = from; index < to; index++) {
+        offsets.add(shift + strings.offset(index + 1));
+      }
+      bytes.writeBytes(strings.bytes, start, strings.offset(to) - start);
+    }
+
     /** Nothing reaches the output before this. */
     void finish() {
       writeOffsets(out, offsets.toArray());
@@ -241,6 +251,32 @@ final class Strings {
       }
     }
     return -1 - low;
+  }
+
+  /**
+   * The index of each of some strings in a sorted range, or -1. None of either is empty. A binary
+   * search waits for memory twice at each step, so these take their steps together, and wait once.
+   */
+  int[] findEach(int from, int to, byte[][] wanted) {
+    var lows = new int[wanted.length];
+    var starts = new int[wanted.length];
+    var orders = new int[wanted.length];
+    Arrays.fill(lows, from);
+    for (int left = to - from; left > 1; left -= left / 2) {
+      int half = left / 2;
+      for (int i = 0; i < lows.length; i++) {
+        starts[i] = offset(lows[i] + half);
+      }
+      for (int i = 0; i < lows.length; i++) {
+        orders[i] = Byte.compareUnsigned(bytes.get(starts[i]), wanted[i][0]);
+      }
+      for (int i = 0; i < lows.length; i++) {
+        int order = orders[i] != 0 ? orders[i] : compare(lows[i] + half, wanted[i]);
+        lows[i] += order <= 0 ? half : 0;
+      }
+    }
+    Arrays.setAll(lows, i -> from < to && compare(lows[i], wanted[i]) == 0 ? lows[i] : -1);
+    return lows;
   }
 
   /** Where a string starts in the object. */

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,7 @@ final class TermCountsWriter {
 
   private final CollectionSpec spec;
   private final ObjectSource source;
-  private final BytesRefHash terms = new BytesRefHash();
+  private final Distinct terms = new Distinct();
 
   /** By term: in earlier segments, and in the present one. */
   private long[] counts = {};
@@ -152,7 +151,7 @@ final class TermCountsWriter {
     for (int t = 0; t < words.size(); t++) {
       TextMatcher values = words.rowsOf(t);
       int count = 0;
-      for (int v = values.seek(0); v != RowSource.END; v = values.seek(v + 1)) {
+      for (int v = values.seek(0); v != CandidateSource.END; v = values.seek(v + 1)) {
         count += column.start(v + 2) - column.start(v + 1);
       }
       note(words.term(t), count);
@@ -160,14 +159,10 @@ final class TermCountsWriter {
   }
 
   private void note(byte[] text, int count) {
-    var bytes = new BytesRef(text);
-    int term = terms.find(bytes);
-    if (term < 0 && terms.size() < MOST_SEEN) {
-      term = terms.add(bytes);
+    int term = terms.size() < MOST_SEEN ? terms.numberOf(text, 0, text.length) : terms.find(text);
+    if (term >= 0) {
       counts = ArrayUtil.grow(counts, term + 1);
       inSegment = ArrayUtil.grow(inSegment, term + 1);
-    }
-    if (term >= 0) {
       inSegment[term] = Math.max(inSegment[term], count);
     }
   }
@@ -177,7 +172,7 @@ final class TermCountsWriter {
     int most = Math.clamp(rows / 2, FEWEST_LISTED, MOST_LISTED);
     long[] sorted = Arrays.stream(counts, 0, size).sorted().toArray();
     long tooFew = size <= most ? 0 : sorted[size - most - 1];
-    int[] listed = IntStream.of(terms.sort()).limit(size).filter(t -> counts[t] > tooFew).toArray();
+    int[] listed = IntStream.of(terms.sorted()).filter(t -> counts[t] > tooFew).toArray();
     var texts = new ArrayList<byte[]>(listed.length);
     var scaled = new long[listed.length];
     for (int term : listed) {

@@ -269,13 +269,20 @@ final class TextIndex implements IndexObject, Dictionary {
     void accept(int row, int repeats);
   }
 
-  /** Goes through the rows of the term at a place, in an index that {@link #hasLengths}. */
-  void forEachPosting(int at, Postings each) {
-    int count = bytes.getInt(at);
-    var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
+  /**
+   * Goes through the rows that repeat the term at a place, in an index that {@link #hasLengths}.
+   */
+  void forEachRepeat(int at, Postings each) {
+    if (!isRepeated(at)) {
+      return;
+    }
+    int count = countAt(at);
+    Numbers listed = listedAt(at);
     var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));
     for (int i = 0; i < count; i++) {
-      each.accept(listed.get(i), repeats.get(i));
+      if (repeats.get(i) > 0) {
+        each.accept(listed.get(i), repeats.get(i));
+      }
     }
   }
 
@@ -288,7 +295,7 @@ final class TextIndex implements IndexObject, Dictionary {
       int count = bytes.getInt(at);
       int own = TEXT_AT + textLength(at) + Integer.BYTES + Numbers.widthOf(entriesLength);
       float each = (float) (rowWidth + repeatsWidth(at) + own / Math.max(1, count * share));
-      var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
+      Numbers listed = listedAt(at);
       for (int i = 0; i < count; i++) {
         byRow[listed.get(i)] += each;
       }
@@ -297,7 +304,16 @@ final class TextIndex implements IndexObject, Dictionary {
   }
 
   int count(int number) {
-    return bytes.getInt(placeOf(number));
+    return countAt(placeOf(number));
+  }
+
+  int countAt(int at) {
+    return bytes.getInt(at);
+  }
+
+  /** The rows of the term at a place, of which there are {@link #countAt}. */
+  Numbers listedAt(int at) {
+    return new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
   }
 
   @Override
@@ -356,7 +372,7 @@ final class TextIndex implements IndexObject, Dictionary {
   /** A term's rows, scored for a {@code query}, in an index that {@link #hasLengths}. */
   PostingList postingsAt(int at, LengthNorms norms) {
     int count = bytes.getInt(at);
-    var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
+    Numbers listed = listedAt(at);
     var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));
     return new ListedPostings(count, listed, repeats, lengths(), norms);
   }
@@ -372,12 +388,12 @@ final class TextIndex implements IndexObject, Dictionary {
   }
 
   void markRowsAt(int at, RowSet into) {
-    into.addAll(new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth), bytes.getInt(at));
+    into.addAll(listedAt(at), bytes.getInt(at));
   }
 
   TextMatcher rowsAt(int at) {
     int count = bytes.getInt(at);
-    var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
+    Numbers listed = listedAt(at);
     var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));
     return lengths == null
         ? TextMatcher.weighed(count, listed, repeats, () -> textAt(at))

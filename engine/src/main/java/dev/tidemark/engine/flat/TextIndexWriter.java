@@ -1,13 +1,13 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.Engine;
-import dev.tidemark.engine.FieldValues;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.EnglishForms;
+import dev.tidemark.engine.values.FieldValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,8 +130,13 @@ final class TextIndexWriter {
     for (int row = 0; row < rowCount; row++) {
       int source = rows.sourceOf[row];
       if (source == Origins.NONE || old[source] == null) {
-        texts.append(row, text);
-        analyse(row);
+        Texts stored = texts.storedIn(row);
+        if (stored != null && stored.words() != null) {
+          bufferFor(row).add(stored, rows.rowOf[row]);
+        } else {
+          texts.append(row, text);
+          analyse(row);
+        }
       } else {
         newRows[source][rows.rowOf[row]] = row;
       }
@@ -172,13 +177,18 @@ final class TextIndexWriter {
 
   /** Adds the row whose text, or array of texts, is in {@link #text}. */
   private void analyse(int row) {
+    bufferFor(row).add(text);
+    text.clear();
+  }
+
+  /** The buffer to which this row is to be added next. */
+  private PostingsBuffer bufferFor(int row) {
     // Format 2 stores weights in place of repeats, so it cannot be merged.
     if (buffer.heapBytes() > runHeapBytes && format != IndexObject.FORMAT_2) {
       writeRun();
     }
-    buffer.add(text);
     bufferedRows.add(row);
-    text.clear();
+    return buffer;
   }
 
   private void writeRun() {

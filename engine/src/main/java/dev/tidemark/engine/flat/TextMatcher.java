@@ -14,7 +14,7 @@ import org.apache.lucene.util.RoaringDocIdSet;
 import org.jspecify.annotations.Nullable;
 
 /** Walks forward through the rows of one segment that match some terms. */
-abstract sealed class TextMatcher implements RowSource {
+abstract sealed class TextMatcher implements CandidateSource {
   /** The match that it is on. */
   private int row = -1;
 
@@ -69,7 +69,7 @@ abstract sealed class TextMatcher implements RowSource {
   }
 
   /** The rows of a term of format 2 for empty blocks, scored for a {@code query}. */
-  RowSource recounted(LengthNorms norms, Recount recount) {
+  CandidateSource recounted(LengthNorms norms, Recount recount) {
     throw new IllegalStateException("it is not one term");
   }
 
@@ -137,7 +137,7 @@ abstract sealed class TextMatcher implements RowSource {
     }
 
     @Override
-    RowSource recounted(LengthNorms norms, Recount recount) {
+    CandidateSource recounted(LengthNorms norms, Recount recount) {
       Supplier<byte[]> term = Objects.requireNonNull(text);
       return (block, from, to) -> {
         int next = rows.fill(block, from, to);

@@ -4,6 +4,9 @@ import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Phrases;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.Objects;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
@@ -14,9 +17,29 @@ final class TextTerms implements Analysis.Sink {
   /** A longer phrase seldom comes again. */
   private static final int LONGEST_KEPT = 24;
 
+  /** Few of a segment's rows may be read, so room is made for no more of its words than this. */
+  private static final int MOST_EXPECTED = 1 << 15;
+
   /** Takes each term of a text, as often as the text has it. */
   interface Counter {
     void count(int term);
+  }
+
+  /** What is known of the {@link Texts#words} of one stored field, by their numbers. */
+  private static final class KnownWords {
+    final Strings words;
+
+    /** Its {@link Phrases#edgesOf edges} plus one, or 0 until it has come. */
+    final byte[] edges;
+
+    /** Its place in {@link #kept} plus one, or 0 until it has come as a phrase by itself. */
+    final int[] places;
+
+    KnownWords(Texts texts) {
+      words = Objects.requireNonNull(texts.words());
+      edges = new byte[words.size()];
+      places = new int[words.size()];
+    }
   }
 
   final Distinct terms = new Distinct();
@@ -25,6 +48,9 @@ final class TextTerms implements Analysis.Sink {
   private final Counter counter;
   private final BytesRefBuilder encoded = new BytesRefBuilder();
   private final Distinct phrases = new Distinct();
+  private final IdentityHashMap<Texts, KnownWords> knownWords = new IdentityHashMap<>(0);
+  private final IntArrayList rowWords = new IntArrayList(0);
+  private final BytesRefBuilder spelt = new BytesRefBuilder();
 
   /** By phrase: where it stands in {@link #kept}, which has its words, its term count and terms. */
   private int[] places = new int[8];
@@ -67,6 +93,32 @@ final class TextTerms implements Analysis.Sink {
     return length;
   }
 
+  /**
+   * The same for a row that is stored as the numbers of its words. A word that is a phrase by
+   * itself goes from its number to its terms, and is spelt out only the first time.
+   */
+  int count(Texts texts, int row) {
+    KnownWords known = knownWords.computeIfAbsent(texts, this::expect);
+    rowWords.elementsCount = 0;
+    texts.forEachWord(row, rowWords::add);
+    int length = 0;
+    for (int from = 0, to; from < rowWords.size(); from = to) {
+      to = from + 1;
+      while (to < rowWords.size() && !Phrases.parts(edgesOf(known, to - 1), edgesOf(known, to))) {
+        to++;
+      }
+      boolean isPlainWord = to == from + 1 && edgesOf(known, from) != 0;
+      length += isPlainWord ? countKept(placeOf(known, from)) : count(spell(known, from, to));
+    }
+    return length;
+  }
+
+  private KnownWords expect(Texts texts) {
+    var known = new KnownWords(texts);
+    terms.expect(Math.min(known.words.size(), MOST_EXPECTED));
+    return known;
+  }
+
   private int count(byte[] utf8, int from, int to) {
     int length = 0;
     for (int start = from, end; start < to; start = end + 1) {
@@ -78,12 +130,46 @@ final class TextTerms implements Analysis.Sink {
       } else {
         at = placeOf(utf8, start, end);
       }
-      length += kept[at];
-      for (int i = at + 2, last = i + kept[at + 1]; i < last; i++) {
-        counter.count(kept[i]);
-      }
+      length += countKept(at);
     }
     return length;
+  }
+
+  private int countKept(int at) {
+    for (int i = at + 2, last = i + kept[at + 1]; i < last; i++) {
+      counter.count(kept[i]);
+    }
+    return kept[at];
+  }
+
+  /** The text of some of {@link #rowWords}. */
+  private BytesRefBuilder spell(KnownWords known, int from, int to) {
+    spelt.clear();
+    for (int at = from; at < to; at++) {
+      known.words.append(rowWords.get(at), spelt);
+      spelt.append((byte) ' ');
+    }
+    spelt.setLength(spelt.length() - 1);
+    return spelt;
+  }
+
+  private int edgesOf(KnownWords known, int at) {
+    int word = rowWords.get(at);
+    if (known.edges[word] == 0) {
+      BytesRefBuilder text = spell(known, at, at + 1);
+      known.edges[word] = (byte) (Phrases.edgesOf(text.bytes(), 0, text.length()) + 1);
+    }
+    return known.edges[word] - 1;
+  }
+
+  private int placeOf(KnownWords known, int at) {
+    int word = rowWords.get(at);
+    if (known.places[word] == 0) {
+      BytesRefBuilder text = spell(known, at, at + 1);
+      known.places[word] = keptSize + 1;
+      analyse(text.bytes(), 0, text.length());
+    }
+    return known.places[word] - 1;
   }
 
   private int placeOf(byte[] utf8, int from, int to) {

@@ -77,7 +77,7 @@ final class ValueFacetCounter implements FacetCounter {
         read = read.clone();
         read.flip(0, column.rows());
       }
-      tally(column, RowSource.of(read), block);
+      tally(column, CandidateSource.of(read), block);
     }
     if (most) {
       tallyReplaced(column, block);
@@ -118,7 +118,7 @@ final class ValueFacetCounter implements FacetCounter {
     }
   }
 
-  private void tally(ColumnReader column, RowSource source, Block block) {
+  private void tally(ColumnReader column, CandidateSource source, Block block) {
     for (int row = 0; row < column.rows(); block.size = 0) {
       row = source.fill(block, row, column.rows());
       column.distinctOrdinals(block, ordinals);

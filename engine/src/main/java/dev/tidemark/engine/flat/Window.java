@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Grades a {@link Batch} of candidates against a query, a term at a time. Scores are added as whole
- * numbers, since the order of terms differs from one segment to another.
+ * Grades a {@link CandidateBatch} of candidates against a query, a term at a time. Scores are added
+ * as whole numbers, since the order of terms differs from one segment to another.
  */
 final class Window {
   private static final int UNIT = 4_096;
@@ -18,23 +18,23 @@ final class Window {
 
   private static final int MOST_PLACES = 4;
 
-  final Batch batch = new Batch();
+  final CandidateBatch batch = new CandidateBatch();
 
   /** By place in the batch: 3 for all words as typed, 2 for all without typos, 1 for all, or 0. */
-  final int[] ranks = new int[Batch.CAPACITY];
+  final int[] ranks = new int[CandidateBatch.CAPACITY];
 
   /** BM25 over the query's own rarity, so about 1 for a row with all words. */
-  final float[] relevance = new float[Batch.CAPACITY];
+  final float[] relevance = new float[CandidateBatch.CAPACITY];
 
   /** For the present clause. */
-  private final int[] best = new int[Batch.CAPACITY];
+  private final int[] best = new int[CandidateBatch.CAPACITY];
 
-  private final int[] sum = new int[Batch.CAPACITY];
+  private final int[] sum = new int[CandidateBatch.CAPACITY];
 
   /** For all clauses: the score, and the words that a row has as typed. */
-  private final int[] scores = new int[Batch.CAPACITY];
+  private final int[] scores = new int[CandidateBatch.CAPACITY];
 
-  private final long[] typed = new long[Batch.CAPACITY];
+  private final long[] typed = new long[CandidateBatch.CAPACITY];
 
   /**
    * The words that a row has at all, without typos, and in fields that keep stop words. They are
@@ -95,7 +95,7 @@ final class Window {
   }
 
   private long[] cleared(long[] used) {
-    long[] array = used.length == 0 ? new long[Batch.CAPACITY] : used;
+    long[] array = used.length == 0 ? new long[CandidateBatch.CAPACITY] : used;
     Arrays.fill(array, 0, batch.size, 0);
     return array;
   }

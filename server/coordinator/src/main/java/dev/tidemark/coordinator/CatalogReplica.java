@@ -2,8 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.archive.UnarchivedLog;
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.coordinator.log.Replica;
-import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.coordinator.log.ReplicatedState;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
@@ -11,6 +10,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
 import dev.tidemark.core.catalog.InPlaceRestore;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
@@ -31,7 +31,7 @@ import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /** This member's copy of the committed catalog. */
-final class CatalogReplica implements Replica {
+final class CatalogReplica implements ReplicatedState {
   @SuppressWarnings("ArrayRecordComponent") // Its bytes are compared by hand.
   private record Encoded(LogEntry entry, byte[] bytes) {}
 
@@ -64,7 +64,7 @@ final class CatalogReplica implements Replica {
   /** Encodes an entry that this member is about to append. */
   byte[] encode(LogEntry entry) {
     boolean hasCollection =
-        entry instanceof LogEntry.Planned(Batch batch)
+        entry instanceof LogEntry.Planned(RecordBatch batch)
             && batch.records().stream()
                 .anyMatch(CatalogRecord.CollectionRestored.class::isInstance);
     byte[] bytes = hasCollection ? Format.encodeSharing(entry) : Format.encode(entry);
@@ -86,7 +86,7 @@ final class CatalogReplica implements Replica {
     LogEntry decoded = decode(entry);
     synchronized (this) {
       boolean accepted = apply(decoded, Format.of(entry));
-      if (accepted && decoded instanceof LogEntry.Planned(Batch batch)) {
+      if (accepted && decoded instanceof LogEntry.Planned(RecordBatch batch)) {
         unarchived.applied(batch, entry, catalog);
       } else if (accepted) {
         unarchived.restartAt(catalog);
@@ -99,7 +99,7 @@ final class CatalogReplica implements Replica {
 
   private boolean apply(LogEntry entry, int format) {
     return switch (entry) {
-      case LogEntry.Planned(Batch batch) -> catalog.apply(batch, format);
+      case LogEntry.Planned(RecordBatch batch) -> catalog.apply(batch, format);
       case LogEntry.ReceiptsStaged staged -> {
         if (!catalog.hasHadCollections()) {
           catalog.receipts().stage(staged.receipts());

@@ -9,6 +9,7 @@ import dev.tidemark.coordinator.cells.CellFlags;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.cells.Eviction;
 import dev.tidemark.coordinator.cells.Predecessors;
+import dev.tidemark.coordinator.cells.SleepDetector;
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.disk.MarkFile;
@@ -21,11 +22,10 @@ import dev.tidemark.coordinator.group.SkipOrders;
 import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.log.files.Opening;
-import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.trace.Tracer;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.protocol.Call;
@@ -34,10 +34,8 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.model.status.ClusterStatus;
-import dev.tidemark.model.status.CollectionStatus;
-import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.wire.AdminServer;
+import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
@@ -72,12 +70,9 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private final PeerServer peers = new PeerServer(new Peers());
   private final Eviction eviction =
-      new Eviction(this::exchangeNotes, this::hasStore, this::hasRestartedAlone);
-  private final CellFence fence =
-      new CellFence(
-          this::leadingTerm,
-          List.of(() -> System.nanoTime() / 1_000_000, System::currentTimeMillis),
-          eviction);
+      new Eviction(
+          this::exchangeNotes, this::hasStore, this::hasRestartedAlone, SleepDetector.CLOCKS);
+  private final CellFence fence = new CellFence(this::leadingTerm, SleepDetector.CLOCKS, eviction);
   private final CatalogReplica replica = new CatalogReplica(this::announce);
   private final CoordinatorMetrics metrics = new CoordinatorMetrics();
   private final CellFlags flags;
@@ -96,11 +91,12 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final boolean restartedAlone;
 
   private final CompletableFuture<Witness> notes = new CompletableFuture<>();
-  private final @Nullable Tally tally;
+  private final @Nullable DirectoryGeneration generation;
   private final HealthReports health;
   private final ReplicatedLog log;
-  private final Understudy understudy;
+  private final PlannerJitWarmup jitWarmup;
   private final ArchiveService archive;
+  private final CallRouter router;
 
   private final Closer parts = new Closer();
 
@@ -121,12 +117,14 @@ public final class CoordinatorProcess implements AutoCloseable {
         directory = parts.own(new DataDirectory(config.directory(), config.id(), ids));
         roster = new Roster(directory.roster(), config.id(), config.members());
         mark = new MarkFile(directory.mark(), replica::storeMark);
-        if (roster.isAlone() && roster.group() == Roster.NO_GROUP && !directory.tally().exists()) {
-          directory.tally().write(0);
+        if (roster.isAlone()
+            && roster.group() == Roster.NO_GROUP
+            && !directory.generation().exists()) {
+          directory.generation().write(0);
         }
         // A copy from before the upgrade knows of no mark, though its store may have one by now.
         restartedAlone =
-            roster.isAlone() && (mark.wasKnownAtStart() || !directory.tally().exists());
+            roster.isAlone() && (mark.wasKnownAtStart() || !directory.generation().exists());
         if (roster.isAlone() && roster.group() != Roster.NO_GROUP) {
           var _ = roster.orderSkip(); // It leads without a vote, so the gate would be too late.
         }
@@ -152,22 +150,25 @@ public final class CoordinatorProcess implements AutoCloseable {
                     config.snapshotEvery(),
                     replica,
                     new LogNews()));
-        tally = roster.isAlone() ? keepTally() : null;
+        generation = roster.isAlone() ? countGenerations() : null;
         notes.complete(
-            tally != null
-                ? tally
+            generation != null
+                ? generation
                 : new SeatNotes(peers::exchangeNotes, config.members(), roster::isBlank));
         wire.health().requireRelease(this::releaseConflict).warn(log::warning);
         archive =
             parts.own(new ArchiveService(new ArchiveHost(), reach, unarchived, config.history()));
+        router =
+            new CallRouter(
+                inbox, fence, replica, log, roster, wire, tracer, health, archive, generation);
         archive.start(wire, () -> Member.addresses(roster.others()));
         PlannerLoop planner =
             parts.own(
                 new PlannerLoop(
                     inbox, config.planner(), new Surroundings(config.joining()), this::fail));
-        understudy =
+        jitWarmup =
             parts.own(
-                new Understudy(
+                new PlannerJitWarmup(
                     replica,
                     config.planner(),
                     () -> !stopping && log.isReady() && !log.isReplaying(),
@@ -205,6 +206,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .addTo(ofCells)
                 .serveAnyCluster(
                     RemoteCatalog.FIND_NOTES, (_, group) -> peers.mostFindNotesOf(group))
+                .serveAnyCluster(ArchiveEnd.ASK, (_, _) -> ArchiveEnd.heardBy(peers.links()))
                 .serveAnyCluster(
                     CoordinatorLink.ASK_STRANGER,
                     (_, _) -> CompletableFuture.supplyAsync(replica::asStranger))
@@ -217,23 +219,23 @@ public final class CoordinatorProcess implements AutoCloseable {
     LOG.info("Coordinator {} is listening on {}", config.id(), address);
   }
 
-  /** Only once the directory is open, since {@code accept-loss} raises the tally. */
-  private Tally keepTally() throws IOException {
+  /** Only once the directory is open, since {@code accept-loss} raises its generation. */
+  private DirectoryGeneration countGenerations() throws IOException {
     ScheduledExecutorService thread =
         parts.own(
             Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().daemon().name("tally").factory()));
-    var tally =
-        new Tally(
-            directory.tally(),
+                Thread.ofPlatform().daemon().name("directory-generation").factory()));
+    var generation =
+        new DirectoryGeneration(
+            directory.generation(),
             peers::exchangeNotes,
             replica::position,
             thread,
             this::stopAsOld,
             this::fail);
-    Runnable tick = () -> tally.tick(roster.group(), System.nanoTime() / 1_000_000);
+    Runnable tick = () -> generation.tick(roster.group(), System.nanoTime() / 1_000_000);
     var _ = Periodic.schedule(thread, tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
-    return tally;
+    return generation;
   }
 
   private CompletableFuture<List<String>> exchangeNotes(long group, List<String> added) {
@@ -278,7 +280,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     if (failed || stopping) {
       return false;
     }
-    return (log.isReady() && understudy.isPrepared())
+    return (log.isReady() && jitWarmup.isPrepared())
         || (log.poller().awaitsWitness() && !peers.hasKeeperOfNotes() && !roster.isBlank());
   }
 
@@ -351,14 +353,6 @@ public final class CoordinatorProcess implements AutoCloseable {
     stopped.complete(null);
   }
 
-  private ClusterStatus withMembers(ClusterStatus status, LastMinute recent) {
-    List<ClusterStatus.Member> members =
-        roster.members().stream()
-            .map(m -> new ClusterStatus.Member(m.id(), m.address(), log.poller().isUp(m.id())))
-            .toList();
-    return health.addTo(archive.addTo(status), members, recent, replica.level());
-  }
-
   private final class ArchiveHost implements Archiver.Host {
     @Override
     public long cluster() {
@@ -386,7 +380,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public void foundOldDisks() {
-      if (!roster.isAlone()) { // A lone coordinator's tally has decided whether it goes on.
+      if (!roster.isAlone()) { // For a lone one, the directory's generation has decided this.
         goOnAsOld("the archive has changes that it lacks");
       }
     }
@@ -438,95 +432,9 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public <R> CompletableFuture<R> call(Call<R> call) {
       long arrivedAt = System.nanoTime();
-      CompletableFuture<R> answer = answer(call);
+      CompletableFuture<R> answer = router.answer(call);
       var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure, arrivedAt));
       return answer;
-    }
-
-    private CompletableFuture<Call.Summaries> summaries(Call<Call.Summaries> list) {
-      return fence
-          .guard(list, () -> inbox.call(list))
-          .thenCombineAsync(
-              tracer.lastMinute(), (all, recent) -> health.writes().addTo(recent.addTo(all)));
-    }
-
-    private <R> CompletableFuture<R> answer(Call<R> call) {
-      Class<R> type = call.replyType();
-      return switch (call) {
-        case Call.Cluster cluster ->
-            inbox
-                .call(cluster)
-                .thenCombineAsync(
-                    tracer.lastMinute(), (s, recent) -> type.cast(withMembers(s, recent)));
-        case Call.ListCollections list -> summaries(list).thenApply(type::cast);
-        case Call.ListActive list -> summaries(list).thenApply(type::cast);
-        case Call.Append append ->
-            fence.guard(
-                call,
-                () -> tracer.appending(append, () -> inbox.call(append)).thenApply(type::cast));
-        case Call.Submit submit ->
-            fence.guard(
-                call,
-                () -> tracer.submitted(submit, () -> inbox.call(submit)).thenApply(type::cast));
-
-        case Call.Join join ->
-            fence.guard(
-                call,
-                () ->
-                    inbox
-                        .call(new Call.Join(join.report(), join.base(), roster.coordinators()))
-                        .thenApply(type::cast));
-        case Call.Upgrade upgrade ->
-            fence.guard(call, () -> upgrade(upgrade).thenApply(type::cast));
-        case Call.Unused unused -> fence.guard(call, () -> deletable(unused).thenApply(type::cast));
-        case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
-        case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
-        case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
-        default ->
-            fence
-                .guard(call, () -> plan(call))
-                .thenCompose(
-                    reply ->
-                        reply instanceof CollectionStatus status
-                            ? tracer
-                                .withFreshness(status)
-                                .thenApplyAsync(found -> type.cast(health.writes().addTo(found)))
-                            : CompletableFuture.completedFuture(reply));
-      };
-    }
-
-    private CompletableFuture<Call.FileList> deletable(Call.Unused call) {
-      CompletableFuture<Call.FileList> unused = inbox.call(call);
-      return (tally == null ? unused : unused.thenCompose(tally::onceWitnessed))
-          .thenComposeAsync(archive::deletable);
-    }
-
-    /** A process that goes back to the old release after this check is refused at its hello. */
-    private CompletableFuture<UpgradeStatus> upgrade(Call.Upgrade call) {
-      return inbox
-          .call(Call.Upgrade.STATUS)
-          .thenCompose(
-              before -> {
-                health.addTo(before).requireSupportFor(call.level());
-                return call.level() > before.level()
-                    ? inbox.call(call)
-                    : CompletableFuture.completedFuture(before);
-              })
-          .thenApply(health::addTo);
-    }
-
-    private <R> CompletableFuture<R> plan(Call<R> call) {
-      return Call.unguarded(call) instanceof Call.Replacing replacing
-          ? Predecessors.clearWayFor(replacing, inbox::call, wire)
-              .thenCompose(_ -> inbox.call(call))
-          : inbox.call(call);
-    }
-
-    /**
-     * From the committed catalog, so that a search waits neither for the planner nor for a batch.
-     */
-    private CompletableFuture<Call.Confirmed> confirm(Call.Confirm read) {
-      return log.confirm(log.leadingTerm()).thenApply(_ -> replica.answer(read));
     }
   }
 
@@ -566,7 +474,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       CatalogImage before = replica.image();
       long nowMs = System.currentTimeMillis();
       oldDisk.begin(before, Breaks.baseOfSkip(before, nowMs));
-      Batch skip = Breaks.skip(before, nowMs);
+      RecordBatch skip = Breaks.skip(before, nowMs);
       return log.append(Format.encode(new LogEntry.Planned(skip)))
           .thenAccept(
               accepted -> roster.learn(roster.group(), accepted ? owed.carriedOut() : owed));
@@ -591,7 +499,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Boolean> append(Batch batch) {
+    public CompletableFuture<Boolean> append(RecordBatch batch) {
       long started = System.nanoTime();
       CompletableFuture<Boolean> accepted = log.append(replica.encode(new LogEntry.Planned(batch)));
       tracer.appended(batch, accepted);
@@ -614,7 +522,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public long witnessed() {
-      return tally == null ? Long.MAX_VALUE : tally.witnessed();
+      return generation == null ? Long.MAX_VALUE : generation.witnessed();
     }
 
     @Override

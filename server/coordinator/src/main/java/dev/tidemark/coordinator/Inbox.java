@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * What waits for the planner's thread. Calls and messages are bounded apart, so that a flood of
@@ -41,12 +42,6 @@ final class Inbox implements PeerServer.Events {
 
   /** Few enough that a commit or a heartbeat does not wait long behind them. */
   private static final int BURST = 1_024;
-
-  /**
-   * A burst ends once its messages have so many places beyond their first. After a take-over every
-   * node reports all that it holds, and one turn for those held each write up for half a second.
-   */
-  static final int LONG_REPORTS_PER_BURST = 8;
 
   /** Further seals are refused. These are about a second's work. */
   static final int MAX_SEALS = 4_096;
@@ -89,6 +84,16 @@ final class Inbox implements PeerServer.Events {
   /** The latest state of each link that has an event in the queue, which bounds those too. */
   private final Map<String, Boolean> links = new ConcurrentHashMap<>();
 
+  private final LongReports longReports;
+
+  Inbox() {
+    this(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  Inbox(LongSupplier clockMs) {
+    longReports = new LongReports(clockMs);
+  }
+
   @Override
   public void connected(String peer) {
     link(peer, true);
@@ -117,7 +122,7 @@ final class Inbox implements PeerServer.Events {
    * A long report counts as many. While the store is down each lists all that its node cannot load,
    * and a full line of those could outgrow the heap. See {@code InboxTest}.
    */
-  private static int placesOf(FromPeer message) {
+  static int placesOf(FromPeer message) {
     int parts = 0;
     if (message instanceof FromPeer.Report report) {
       for (ReplicaReport holding : report.holdings()) {
@@ -191,22 +196,23 @@ final class Inbox implements PeerServer.Events {
   }
 
   int size() {
-    return events.size() + seals.size();
+    return events.size() + seals.size() + longReports.size();
   }
 
   /** Waits up to {@code timeoutMs} for an event, and returns it with those behind it. */
   List<Event> takeBurst(long timeoutMs) throws InterruptedException {
     var burst = new ArrayList<Event>();
-    int longReports = 0;
-    Event next = events.poll(seals.isEmpty() ? timeoutMs : 0, TimeUnit.MILLISECONDS);
+    longReports.begin(burst);
+    long waitMs =
+        burst.isEmpty() && seals.isEmpty() ? Math.min(timeoutMs, longReports.dueInMs()) : 0;
+    Event next = events.poll(waitMs, TimeUnit.MILLISECONDS);
     while (next != null) {
       if (next instanceof Wake) {
         woken.set(false);
       } else {
-        burst.add(next);
-        longReports += next instanceof Received it ? placesOf(it.message()) - 1 : 0;
+        longReports.addOrKeep(next, burst);
       }
-      next = burst.size() < BURST && longReports < LONG_REPORTS_PER_BURST ? events.poll() : null;
+      next = burst.size() < BURST ? events.poll() : null;
     }
     for (int room = BURST - burst.size(); room >= REPORTS_PER_SEAL && !seals.isEmpty(); ) {
       Called<?> seal = seals.remove();

@@ -1,14 +1,14 @@
 package dev.tidemark.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.StagedReceipts;
 
 /** What the log holds. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface LogEntry {
-  record Planned(Batch batch) implements LogEntry {}
+  record Planned(RecordBatch batch) implements LogEntry {}
 
   /** Some of the receipts of a backup that is about to be {@link Restored}. */
   record ReceiptsStaged(StagedReceipts receipts) implements LogEntry {}

@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
@@ -38,7 +38,7 @@ final class PlannerLoop implements AutoCloseable {
 
   private static final long LONGEST_GAP_MS = 4;
 
-  /** The rest of the process, as the planner's thread and its {@link Courier} see it. */
+  /** The rest of the process, as the planner's thread and its {@link OutputSender} see it. */
   interface Surroundings {
     /** The Raft term in which this member leads, or 0. */
     long leadingTerm();
@@ -51,7 +51,7 @@ final class PlannerLoop implements AutoCloseable {
     }
 
     /** Says whether the catalog accepted the batch. */
-    CompletableFuture<Boolean> append(Batch batch);
+    CompletableFuture<Boolean> append(RecordBatch batch);
 
     /** Says whether a majority still follows this member in the term. */
     CompletableFuture<Boolean> confirm(long raftTerm);
@@ -59,7 +59,7 @@ final class PlannerLoop implements AutoCloseable {
     /** How many backups the committed catalog has been filled from since this process started. */
     long restores();
 
-    /** As in {@link Tally#witnessed}. A larger group keeps no tally. */
+    /** As in {@link DirectoryGeneration#witnessed}. A larger group counts no generations. */
     default long witnessed() {
       return Long.MAX_VALUE;
     }
@@ -79,7 +79,7 @@ final class PlannerLoop implements AutoCloseable {
   private final PlannerSettings settings;
   private final Surroundings around;
   private final Advisers advisers;
-  private final Courier courier;
+  private final OutputSender courier;
   private final Thread thread;
   private final Cadence cadence =
       new Cadence(APPENDS_PER_MS_OF_GAP, LONGEST_GAP_MS, System.nanoTime());
@@ -96,7 +96,7 @@ final class PlannerLoop implements AutoCloseable {
     this.settings = settings;
     this.around = around;
     advisers = new Advisers(inbox::wake);
-    courier = new Courier(died);
+    courier = new OutputSender(died);
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -126,7 +126,7 @@ final class PlannerLoop implements AutoCloseable {
         List<Inbox.Event> burst = inbox.takeBurst(more ? 0 : restMs);
         long beganAt = System.nanoTime();
         more = turn(burst);
-        courier.dispatch();
+        courier.dispatch(!more && inbox.size() == 0);
         long gap = cadence.gapAfter(burst.stream().filter(Inbox::isAppend).count(), beganAt);
         if (!more && !inbox.hasFullBurst()) {
           LockSupport.parkNanos(beganAt + gap - System.nanoTime());
@@ -148,7 +148,8 @@ final class PlannerLoop implements AutoCloseable {
     try {
       PlannerTerm planner = currentTerm();
       if (planner != null) {
-        courier.dispatch(); // What the log has just released does not wait for this turn.
+        // What the log has just released does not wait for this turn.
+        courier.dispatch(burst.isEmpty());
         while (taken < burst.size()) {
           planner.handle(burst.get(taken++));
         }

@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
@@ -57,7 +57,7 @@ final class PlannerTerm {
     Planner.Io io =
         new Planner.Io() {
           @Override
-          public void append(Batch batch) {
+          public void append(RecordBatch batch) {
             batches.add(begin(() -> around.append(batch)));
           }
 

@@ -1,9 +1,9 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.planner.state.Adviser;
@@ -100,7 +100,7 @@ final class Rehearsal implements Planner.Io {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(RecordBatch batch) {
     var _ = Format.encode(new LogEntry.Planned(batch));
     replies.add(planner::committed);
   }

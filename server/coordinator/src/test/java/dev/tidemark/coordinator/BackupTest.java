@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +35,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
+import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -46,6 +48,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -192,6 +195,11 @@ class BackupTest {
       @Override
       public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
         throw new AssertionError();
+      }
+
+      @Override
+      public List<ArchiveEnd> archiveEnds() {
+        return List.of();
       }
 
       @Override
@@ -501,9 +509,15 @@ class BackupTest {
     fresh.reachable.put(shop.coordinators(), ALONE);
 
     assertThatThrownBy(() -> restore(fresh, NOON)).hasMessageContaining("--assume-stopped");
+    ThrowingCallable assuming =
+        () ->
+            Recovery.restore(
+                fresh, fresh.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
+    assertThatThrownBy(assuming).hasMessageContaining("still answers");
     assertKeepsItsStore(shop);
 
-    Recovery.restore(fresh, fresh.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
+    fresh.reachable.clear();
+    assertThatCode(assuming).doesNotThrowAnyException();
     assertThat(shop.store.tenancy().exchangeNotes(shop.group(), List.of()))
         .containsExactly(Tenancy.EVICTED);
   }

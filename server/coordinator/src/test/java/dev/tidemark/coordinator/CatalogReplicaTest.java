@@ -3,11 +3,11 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ReceiptBucket;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.StagedReceipts;
 import dev.tidemark.store.ObjectStore;
@@ -66,7 +66,7 @@ class CatalogReplicaTest {
     }
     var replica = new CatalogReplica(_ -> {});
     var summaries = new ArrayList<Long>();
-    for (Batch batch : shop.batches) {
+    for (RecordBatch batch : shop.batches) {
       assertThat(replica.apply(Format.encode(new LogEntry.Planned(batch)))).isTrue();
       summaries.add(replica.summary());
     }

@@ -20,7 +20,8 @@ class InboxTest {
   private static final Call.Submit SEAL =
       new Call.Submit("shop", 1, List.of(), new Change.Seal(List.of()), false);
 
-  private final Inbox inbox = new Inbox();
+  private long nowMs;
+  private final Inbox inbox = new Inbox(() -> nowMs);
 
   @Test
   void aSealWaitsUntilThePlannerHasCaughtUpWithItsReports() throws InterruptedException {
@@ -36,15 +37,7 @@ class InboxTest {
 
   @Test
   void longReportsFillTheLineSoonerAndGiveItAllBack() throws InterruptedException {
-    var stalled = new ReplicaReport.Trouble(new StoredObject("1/1-a", 0, 1, 0), false, "down");
-    var troubles = Collections.nCopies(1_023 * Inbox.PARTS_PER_PLACE, stalled);
-    var holding =
-        new ReplicaReport(
-            "shop", List.of(), List.of(), List.of(), List.of(), 0, 0, 0, 0, troubles, null,
-            List.of(), List.of(), List.of(), 0);
-    var report =
-        new FromPeer.Report(
-            Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false, false);
+    FromPeer.Report report = report(1_023);
     for (int round = 0; round < 2; round++) {
       for (int i = 0; i < 100; i++) {
         inbox.received("n1", report);
@@ -57,6 +50,29 @@ class InboxTest {
       }
       assertThat(inbox.takeBurst(0)).isEmpty();
     }
+  }
+
+  @Test
+  void callsAndOtherPeersPassLongReportsAndGetSomeTurnsBetweenThem() throws InterruptedException {
+    var first = new Inbox.Received("n1", report(100));
+    var second = new Inbox.Received("n2", report(100));
+    var afterSecond = new Inbox.Received("n2", report(0));
+    var afterFirst = new Inbox.Received("n1", report(0));
+    List.of(first, second, afterSecond, afterFirst)
+        .forEach(it -> inbox.received(it.peer(), it.message()));
+    inbox.disconnected("n2");
+    var describe = new Call.Describe("shop");
+    var called = new Inbox.Called<>(describe, inbox.call(describe));
+    assertThat(inbox.takeBurst(0)).containsExactly(first, afterFirst, called);
+
+    nowMs += 100;
+    assertThat(inbox.call(SEAL)).isNotDone();
+    assertThat(inbox.takeBurst(0)).hasExactlyElementsOfTypes(Inbox.Called.class);
+
+    nowMs += 25;
+    assertThat(inbox.takeBurst(0))
+        .containsExactly(second, afterSecond, new Inbox.Linked("n2", false));
+    assertThat(inbox.size()).isZero();
   }
 
   @Test
@@ -95,5 +111,16 @@ class InboxTest {
 
     inbox.takeBurst(0);
     assertThat(inbox.call(SEAL)).isNotDone();
+  }
+
+  private static FromPeer.Report report(int extraPlaces) {
+    var stalled = new ReplicaReport.Trouble(new StoredObject("1/1-a", 0, 1, 0), false, "down");
+    var troubles = Collections.nCopies(extraPlaces * Inbox.PARTS_PER_PLACE, stalled);
+    var holding =
+        new ReplicaReport(
+            "shop", List.of(), List.of(), List.of(), List.of(), 0, 0, 0, 0, troubles, null,
+            List.of(), List.of(), List.of(), 0);
+    return new FromPeer.Report(
+        Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false, false);
   }
 }

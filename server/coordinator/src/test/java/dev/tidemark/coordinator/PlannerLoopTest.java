@@ -3,10 +3,10 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
@@ -32,7 +32,7 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
   private final Catalog catalog = new Catalog();
   private final Collection<Throwable> deaths = new ConcurrentLinkedQueue<>();
   private volatile long term = 1;
-  private volatile Function<Batch, CompletableFuture<Boolean>> log = this::commit;
+  private volatile Function<RecordBatch, CompletableFuture<Boolean>> log = this::commit;
   private volatile BooleanSupplier round = () -> true;
   private final AtomicLong restores = new AtomicLong();
   private final PlannerLoop loop =
@@ -44,7 +44,7 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
     assertThat(deaths).isEmpty();
   }
 
-  private synchronized CompletableFuture<Boolean> commit(Batch batch) {
+  private synchronized CompletableFuture<Boolean> commit(RecordBatch batch) {
     return CompletableFuture.completedFuture(catalog.apply(batch));
   }
 
@@ -77,7 +77,8 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
   @Test
   void aPlannerThatAnotherHasOvertakenAnswersNothing() {
     awaitService();
-    var _ = commit(new Batch(committed().position(), List.of(new CatalogRecord.TermStarted())));
+    var _ =
+        commit(new RecordBatch(committed().position(), List.of(new CatalogRecord.TermStarted())));
     assertThat(refusal(write())).isEqualTo(ErrorCode.NOT_LEADER);
     awaitService();
     assertThat(committed().term()).isEqualTo(3);
@@ -103,7 +104,7 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
   @Test
   void losingTheLeadRefusesWaitingCalls() {
     awaitService();
-    var appended = new CompletableFuture<Batch>();
+    var appended = new CompletableFuture<RecordBatch>();
     log =
         batch -> {
           appended.complete(batch);
@@ -152,7 +153,7 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
   }
 
   @Override
-  public CompletableFuture<Boolean> append(Batch batch) {
+  public CompletableFuture<Boolean> append(RecordBatch batch) {
     CompletableFuture<Boolean> accepted = log.apply(batch);
     inbox.wake();
     return accepted;

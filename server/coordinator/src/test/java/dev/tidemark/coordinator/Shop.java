@@ -3,11 +3,11 @@ package dev.tidemark.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.coordinator.backup.LiveCatalog;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
@@ -27,6 +27,7 @@ import dev.tidemark.model.Version;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
+import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -43,7 +44,7 @@ final class Shop implements LiveCatalog {
   static final IndexSettings STANDARD = new IndexSettings.Text("standard");
   private static final ShardSet SHARDS = ShardSet.all(2);
 
-  final List<Batch> batches = new ArrayList<>();
+  final List<RecordBatch> batches = new ArrayList<>();
   final ObjectStore store;
 
   /** The other clusters that have not been stopped. */
@@ -61,7 +62,7 @@ final class Shop implements LiveCatalog {
   }
 
   void apply(CatalogRecord... records) {
-    batches.add(new Batch(catalog.position(), List.of(records)));
+    batches.add(new RecordBatch(catalog.position(), List.of(records)));
     catalog.apply(batches.getLast());
   }
 
@@ -165,6 +166,11 @@ final class Shop implements LiveCatalog {
   public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
     return Optional.ofNullable(
         reachable.computeIfPresent(cell, (_, list) -> list.replacing(oldFirstCells)));
+  }
+
+  @Override
+  public List<ArchiveEnd> archiveEnds() {
+    return List.of();
   }
 
   @Override

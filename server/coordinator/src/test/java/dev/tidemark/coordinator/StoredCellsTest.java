@@ -3,10 +3,10 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import java.io.IOException;
@@ -26,8 +26,8 @@ class StoredCellsTest {
           List.of(
               new Cells.Member(CellId.FIRST, List.of("localhost:2"), false),
               new Cells.Member(new CellId("east", 7, 9), List.of(), true)));
-  private static final Batch BATCH =
-      new Batch(
+  private static final RecordBatch BATCH =
+      new RecordBatch(
           0,
           List.of(
               new CatalogRecord.CellsSet(CELLS),

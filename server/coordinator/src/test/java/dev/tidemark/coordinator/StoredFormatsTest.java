@@ -14,13 +14,13 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.log.ReplicatedLog;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Receipt;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
@@ -223,7 +223,7 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
     Backup.take(shop, shop.store, BackupLocation.of(to.resolve("backup")), TAKEN_AT_MS, _ -> {});
     try (var directory = new DataDirectory(to.resolve("coordinator"), "c1", List.of("c1"));
         ReplicatedLog log = open(directory, batchesInSnapshot + 1)) {
-      for (Batch batch : shop.batches) {
+      for (RecordBatch batch : shop.batches) {
         assertThat(log.append(Format.encode(new LogEntry.Planned(batch))).join()).isTrue();
         Thread.sleep(50); // Time to write the snapshot, which the next entry publishes.
       }

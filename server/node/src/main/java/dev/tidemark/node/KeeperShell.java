@@ -299,11 +299,15 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       keeper.opened(slice, opened);
       nameEngine(slice);
     } else {
-      LOG.error("Cannot open {} of {}", slice.id(), slice.spec().name(), failure);
       log(Kind.CLOSE, slice);
       Throwable cause = Failures.unwrap(failure);
       boolean full = cause instanceof TidemarkException why && why.code() == ErrorCode.NO_ROOM;
       String detail = String.valueOf(cause.getMessage());
+      if (full) {
+        LOG.info("Waiting for room to open {} of {}: {}", slice.id(), slice.spec().name(), detail);
+      } else {
+        LOG.error("Cannot open {} of {}", slice.id(), slice.spec().name(), failure);
+      }
       if (cause instanceof RefusedObjectException) {
         keeper.openRefused(slice, detail);
       } else {

@@ -4,11 +4,11 @@ import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.engine.BuiltIndex;
 import dev.tidemark.engine.BuiltSegment;
-import dev.tidemark.engine.CarriedRows;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SegmentBuilder;
+import dev.tidemark.engine.replay.CarriedRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
@@ -73,7 +73,7 @@ final class ChangeBuilder implements AutoCloseable {
 
   List<Row> parse(BuildRules rules, byte[] jsonLines) {
     rules.spec().requireBuiltIn();
-    return Batches.parse(rules.spec(), jsonLines);
+    return BatchSplitter.parse(rules.spec(), jsonLines);
   }
 
   Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {

@@ -3,7 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.engine.MisfitException;
+import dev.tidemark.engine.replay.MisfitException;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;

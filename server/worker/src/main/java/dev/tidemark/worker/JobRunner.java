@@ -19,7 +19,7 @@ final class JobRunner {
   private static final long SMALL_JOB_HEAP = (4L << 20) * BuildMemory.HEAP_PER_BYTE;
 
   private final CatalogClient catalog;
-  private final Courier courier;
+  private final DirectDelivery courier;
   private final ChangeBuilder builder;
   private final ObjectStore store;
   private final Sweep sweep;
@@ -29,7 +29,7 @@ final class JobRunner {
 
   JobRunner(
       CatalogClient catalog,
-      Courier courier,
+      DirectDelivery courier,
       ChangeBuilder builder,
       ObjectStore store,
       Sweep sweep,

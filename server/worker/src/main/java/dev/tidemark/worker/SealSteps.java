@@ -86,12 +86,16 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed> 
 
   private final Wire wire;
   private final CatalogClient catalog;
-  private final Courier courier;
+  private final DirectDelivery courier;
   private final ChangeBuilder builder;
   private final Executor threads;
 
   SealSteps(
-      Wire wire, CatalogClient catalog, Courier courier, ChangeBuilder builder, Executor threads) {
+      Wire wire,
+      CatalogClient catalog,
+      DirectDelivery courier,
+      ChangeBuilder builder,
+      Executor threads) {
     this.wire = wire;
     this.catalog = catalog;
     this.courier = courier;

@@ -179,7 +179,7 @@ final class Uploader {
 
   /** Builds read only rows, so an index is kept only if it may be delivered. */
   private void remember(Index index, BuiltIndex built) {
-    if (built.bytes().remaining() <= Courier.MAX_JOB_BYTES) {
+    if (built.bytes().remaining() <= DirectDelivery.MAX_JOB_BYTES) {
       recent.put(index.object(), SpillOutput.arrayOf(built.bytes()));
     }
   }

@@ -83,7 +83,7 @@ public final class WorkerProcess implements AutoCloseable {
 
     WarmUp.run();
     var recent = new RecentObjects(heap / 8);
-    var courier = new Courier(wire, link, recent);
+    var courier = new DirectDelivery(wire, link, recent);
     var catalog = new CatalogClient(link);
     var names = new FileNames(wire::cluster);
     var cache = new ObjectCache(config.dir().resolve("scratch"), store);

@@ -41,7 +41,7 @@ final class WriteService implements AutoCloseable {
   WriteService(
       Wire wire,
       CatalogClient catalog,
-      Courier courier,
+      DirectDelivery courier,
       ChangeBuilder builder,
       WorkerMetrics metrics,
       long heapBytes) {

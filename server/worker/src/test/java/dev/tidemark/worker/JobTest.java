@@ -9,7 +9,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.engine.Engine;
-import dev.tidemark.engine.TailRows;
+import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;

@@ -58,6 +58,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void theEnginesJobsHaveNoCycle() {
+    slices().matching("dev.tidemark.engine.(*)..").should().beFreeOfCycles().check(ALL);
+  }
+
+  @Test
   void theCoreUsesNoLibraryAndNoInputOrOutput() {
     classes()
         .that()

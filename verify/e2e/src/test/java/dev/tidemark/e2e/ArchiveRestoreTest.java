@@ -2,6 +2,7 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bench.run.Clock;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -9,10 +10,13 @@ import dev.tidemark.local.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -47,10 +51,7 @@ class ArchiveRestoreTest {
       assertThat(cli.fails("restore")).contains("a restore needs a new one");
 
       loseDisks(cluster);
-      Path copy = Files.createDirectory(cluster.dir().resolve("copy"));
-      for (String folder : List.of("archive", "histories", "stores", "addresses")) {
-        Trees.copy(cluster.dir().resolve("store").resolve(folder), copy.resolve(folder));
-      }
+      Path copy = copyArchive(cluster);
       awaitStrangers(http);
       assertThat(cli.fails("restore", "--at=2020-01-01T00:00:00Z")).contains("goes back only to");
       assertThat(new Cli(List.of("--archive=" + copy, cli.flags().getLast())).fails("restore"))
@@ -74,6 +75,54 @@ class ArchiveRestoreTest {
           .isEqualTo(409);
       awaitArchive(http);
     }
+  }
+
+  @Test
+  void anArchiveThatEndsEarlyIsRefusedByNameAndOneThatNobodyConfirmsNeedsTheOperatorsWord()
+      throws IOException {
+    try (LocalCluster cluster = Clusters.named("archive-end").nodes(1).start()) {
+      var http = new Http(cluster.url());
+      Path store = cluster.dir().resolve("store");
+      String coordinator = "--coordinators=" + cluster.process("c1").address();
+      var cli = new Cli(List.of("--archive=" + store, coordinator));
+      http.put(SHOP, "{\"fields\": {}}").ok();
+      write(http, "first");
+      awaitArchive(http);
+      Path copy = copyArchive(cluster);
+      write(http, "last");
+      awaitArchive(http);
+      cluster.process("w1").stop(); // The node knows too, though it has saved no part.
+      Clock.sleep(Duration.ofSeconds(3)); // The leader tells it twice a second.
+      loseDisks(cluster);
+      awaitStrangers(http);
+
+      Path last;
+      try (Stream<Path> files = Files.list(store.resolve("archive"))) {
+        last = files.max(Comparator.naturalOrder()).orElseThrow();
+      }
+      Path aside = Files.move(last, cluster.dir().resolve("aside"));
+      assertThat(cli.fails("restore"))
+          .contains(last.getFileName() + " is missing", "--up-to-damage");
+      assertThat(cli.fails("restore", "--assume-complete")).contains("is missing");
+      Files.move(aside, last);
+
+      cluster.process("n1").kill();
+      assertThat(new Cli(List.of("--archive=" + copy, coordinator)).fails("restore"))
+          .contains("--assume-complete");
+      cluster.process("n1").start();
+      assertThat(cli.fails("restore")).contains("--assume-complete");
+      cli.ok("restore", "--assume-complete");
+      cluster.startAll();
+      awaitRows(cluster, "first", "last");
+    }
+  }
+
+  private static Path copyArchive(LocalCluster cluster) throws IOException {
+    Path copy = Files.createDirectory(cluster.dir().resolve("copy"));
+    for (String folder : List.of("archive", "histories", "stores", "addresses")) {
+      Trees.copy(cluster.dir().resolve("store").resolve(folder), copy.resolve(folder));
+    }
+    return copy;
   }
 
   private static void loseDisks(LocalCluster cluster) {

@@ -116,6 +116,25 @@ class CellsTest {
   }
 
   @Test
+  void aSleeperTakesWritesAndWakesThroughTheOtherCell() {
+    for (String home : List.of(FIRST, SECOND)) {
+      Http other = home.equals(FIRST) ? inSecond : inFirst;
+      String name = "sleeper-" + home;
+      other
+          .put(
+              path(name),
+              "{\"fields\": {}, \"residency\": \"on_demand\", \"cell\": \"" + home + "\"}")
+          .ok();
+      other.post(path(name) + "/rows", "{\"id\": \"a\"}").ok();
+      assertThat(other.get(path(name)).ok().get("state").asString()).isEqualTo("asleep");
+
+      assertThat(search(other, name, "{\"timeout_ms\": 120000}").ok().get("total").asLong())
+          .isOne();
+      other.call("DELETE", path(name), "").ok();
+    }
+  }
+
+  @Test
   void aNameThatIsCreatedThroughBothCellsAtOnceIsMadeOnce() {
     for (int i = 0; i < 8; i++) {
       String name = "race" + i;

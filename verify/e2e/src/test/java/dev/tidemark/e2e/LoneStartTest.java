@@ -22,7 +22,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A lone coordinator starts on a directory that has no tally, as an earlier release's has not. */
+/**
+ * A lone coordinator starts on a directory that has no generation, as an earlier release's has not.
+ */
 class LoneStartTest {
   private static final String ANSWERED = "answered";
   private static final Call<?> READ = new Call.Confirm(List.of());
@@ -30,7 +32,7 @@ class LoneStartTest {
   @TempDir Path dir;
 
   @BeforeEach
-  void leaveADirectoryWithoutATally() throws IOException {
+  void leaveADirectoryWithoutAGeneration() throws IOException {
     run((_, link) -> awaitAnswer(link, READ));
     Files.deleteIfExists(dir.resolve("tally"));
   }
@@ -47,10 +49,10 @@ class LoneStartTest {
   }
 
   @Test
-  void itStopsIfTheStoreHasATally() throws IOException {
+  void itStopsIfTheStoreHasAGeneration() throws IOException {
     run(
         (coordinator, link) -> {
-          link.keepNotes((_, _) -> List.of(Tenancy.tallyNote(8), Tenancy.MARKED));
+          link.keepNotes((_, _) -> List.of(Tenancy.generationNote(8), Tenancy.MARKED));
           assertThat(coordinator.stopped())
               .failsWithin(Eventually.LIMIT)
               .withThrowableThat()

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of four of the manual's tasks in a shell, and looks for the output shown. */
+/** Runs the commands of five of the manual's tasks in a shell, and looks for the output shown. */
 class ManualTest {
   private static final Pattern COMMAND = Pattern.compile("(?m)^\\$ (.*)\n((?:[^$`].*\n)*)");
 
@@ -21,7 +21,7 @@ class ManualTest {
   @Test
   void everyCommandDoesAsThePageSays() throws Exception {
     var pages = new StringBuilder();
-    for (String page : List.of("run.md", "import.md", "drafts.md", "shop-page.md")) {
+    for (String page : List.of("run.md", "import.md", "feed.md", "drafts.md", "shop-page.md")) {
       pages.append(Files.readString(Path.of("../../docs", page)));
     }
     List<MatchResult> commands = COMMAND.matcher(pages).results().toList();

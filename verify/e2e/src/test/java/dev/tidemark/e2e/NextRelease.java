@@ -76,7 +76,7 @@ final class NextRelease {
           public Added { if (VALUE != null && !words.isEmpty()) read("field"); }
         }
         $0""");
-    addField("core.catalog.Batch");
+    addField("core.catalog.RecordBatch");
     addField("core.protocol.ToPeer$Command");
     addField("core.protocol.FromPeer$Report");
   }

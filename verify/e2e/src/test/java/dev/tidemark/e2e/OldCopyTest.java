@@ -11,7 +11,7 @@ import dev.tidemark.api.Hit;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.coordinator.disk.TallyFile;
+import dev.tidemark.coordinator.disk.GenerationFile;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
@@ -100,8 +100,8 @@ class OldCopyTest {
   void norDoesOneOfItsLastRunThoughEveryNodeHasRestarted() throws IOException {
     copyWhileItRuns();
     writeThreeMore();
-    long copied = new TallyFile(dir.resolve("copy/tally")).read();
-    Eventually.holds(() -> assertThat(Tenancy.tally(names("groups"))).isGreaterThan(copied));
+    long copied = new GenerationFile(dir.resolve("copy/tally")).read();
+    Eventually.holds(() -> assertThat(Tenancy.generation(names("groups"))).isGreaterThan(copied));
     kill("coordinator");
     kill("node");
     startNode();

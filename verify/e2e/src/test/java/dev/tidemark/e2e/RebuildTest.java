@@ -89,7 +89,8 @@ class RebuildTest {
     client.write(NAME, new Batch().put("filtered", price(66)).put("passed", price(66)));
     client.delete(NAME, List.of(Filter.eq("price", 66)));
     client.write(NAME, new Batch().put("after", price(66)));
-    // So many that the trail is folded, with each condition resting on the patch before it.
+    // So many that the changes since the fork are folded, with each condition resting on the patch
+    // before it.
     client.write(NAME, puts(0, "counter").delete("again"));
     client.write(NAME, puts(7, "again"));
     IntStream.range(0, 70)

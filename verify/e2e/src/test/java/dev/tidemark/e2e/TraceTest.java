@@ -50,14 +50,14 @@ class TraceTest {
   }
 
   private static ChangeTrace trace(int rows) {
-    return trace("shop", rows);
+    return trace(client, "shop", rows);
   }
 
-  private static ChangeTrace trace(String name, int rows) {
+  private static ChangeTrace trace(TidemarkClient writer, String name, int rows) {
     var batch = new Batch();
     IntStream.range(0, rows)
         .forEach(_ -> batch.put(UUID.randomUUID().toString(), Map.of("title", "oak")));
-    long change = client.write(name, batch);
+    long change = writer.write(name, batch);
     Eventually.holds(() -> assertThat(client.admin().trace(name, change).served()).isTrue());
     ChangeTrace trace = client.admin().trace(name, change);
     assertThat(trace.stages().stream().mapToDouble(ChangeTrace.Span::ms).sum())
@@ -113,13 +113,28 @@ class TraceTest {
   /** If the store's stamp is due, the upload waits as long for the nodes' answers about it. */
   @Test
   void aSlowWayToTheWorkerIsNetwork() {
+    cluster.nodes().forEach(TraceTest::showAQuickWayToTheWorker);
 
     ChangeTrace trace =
         traceUnder(plan(Map.of("w1", DELAY_MS), "", Map.of()), Role.NODE, BULK_ROWS);
     assertThat(longest(trace, "upload")).as("%s", trace).isEqualTo("network w1");
-    // The trace may be of a second attempt, which began part of the way through the delay.
     assertThat(trace.stages())
-        .anyMatch(span -> span.stage().label().equals("network") && span.ms() >= 0.25 * DELAY_MS);
+        .anyMatch(span -> span.stage().label().equals("network") && span.ms() >= 0.9 * DELAY_MS);
+  }
+
+  /**
+   * The way back counts as half of a link's quickest round trip, which must not be the slow one.
+   */
+  private static void showAQuickWayToTheWorker(LocalProcess node) {
+    try (var through =
+        TidemarkClient.builder(List.of(node.url().toString())).routeToEntries(false).build()) {
+      Eventually.holds(
+          () ->
+              assertThat(trace(through, "shop", BULK_ROWS).stages())
+                  .filteredOn(
+                      span -> span.stage().label().equals("network") && span.process().equals("w1"))
+                  .allMatch(span -> span.ms() <= 0.1 * DELAY_MS));
+    }
   }
 
   /**
@@ -135,7 +150,7 @@ class TraceTest {
     LocalProcess holder = cluster.process(copies.getFirst().node());
     try {
       Eventually.suffer(List.of(holder), plan(Map.of(), "error=1", Map.of()));
-      assertThat(trace("lone", BULK_ROWS).bytes()).isGreaterThan(200_000);
+      assertThat(trace(client, "lone", BULK_ROWS).bytes()).isGreaterThan(200_000);
       assertThat(client.admin().status("lone").placement())
           .allMatch(copy -> copy.node().equals(holder.id()));
     } finally {

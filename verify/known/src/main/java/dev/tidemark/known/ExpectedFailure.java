@@ -40,7 +40,8 @@ final class ExpectedFailure implements InvocationInterceptor {
       throw failure;
     }
     if (!bug.race()) {
-      String stated = bug.limit().isEmpty() ? "the README" : "docs/" + bug.limit();
+      String stated =
+          "docs/known-issues.md" + (bug.limit().isEmpty() ? "" : " and docs/" + bug.limit());
       Assertions.fail(bug.id() + " no longer shows: remove @KnownBug, and its line in " + stated);
     }
   }

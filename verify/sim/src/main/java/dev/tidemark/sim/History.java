@@ -2,9 +2,9 @@ package dev.tidemark.sim;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.entry.Answer;
@@ -79,7 +79,7 @@ final class History {
     /** Of a copy: the seal that brings the last of the collection's rows. */
     long filledBy;
 
-    /** Of a draft: how many seals its trail has got. */
+    /** Of a draft: how many seals it has noted since the fork. */
     int followed;
 
     final Map<String, Map<Integer, Row>> checkpoints = new HashMap<>();
@@ -271,7 +271,7 @@ final class History {
       }
     }
     Truth truth = truth(state.spec());
-    if (truth.beneath != null && state.trail().map(Trail::overlay).isEmpty()) {
+    if (truth.beneath != null && state.sinceFork().map(ChangesSinceFork::overlay).isEmpty()) {
       truth.followed -= truth.onTop.size(); // A pipeline's change has made them the draft's own.
       truth.onTop.clear();
       truth.beneath = change instanceof Change.Seal ? truth.beneath : null;
@@ -368,7 +368,7 @@ final class History {
     }
   }
 
-  /** A draft that has missed a write is owed more than its trail has. */
+  /** A draft that has missed a write is owed more than it has noted. */
   private void carry(CollectionState draft, CatalogRecord.Carried record) {
     boolean tombstones = record.tombstones();
     Truth truth = truth(draft.spec());

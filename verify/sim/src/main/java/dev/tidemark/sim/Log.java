@@ -1,7 +1,7 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Timing;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -79,7 +79,7 @@ final class Log {
   }
 
   /** Appends a batch. {@code outcome} is told true only if it is known to have been accepted. */
-  void append(SimCoordinator from, Batch batch, Consumer<Boolean> outcome) {
+  void append(SimCoordinator from, RecordBatch batch, Consumer<Boolean> outcome) {
     if (sim.dice.chance(doubtful)) {
       from.after(sim.dice.spread(1, 1_000), () -> outcome.accept(false));
       if (sim.dice.chance(0.5)) {
@@ -125,7 +125,7 @@ final class Log {
         });
   }
 
-  private void commit(Batch batch, Consumer<Boolean> outcome) {
+  private void commit(RecordBatch batch, Consumer<Boolean> outcome) {
     boolean accepted = catalog.apply(batch);
     if (accepted && sim.restored) {
       batch.records().forEach(record -> sim.trace("log", record::toString));

@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
@@ -210,7 +210,7 @@ final class SimCoordinator extends SimProcess {
     }
 
     @Override
-    public void append(Batch batch) {
+    public void append(RecordBatch batch) {
       if (batches.begun - batches.told >= OutputBuffer.MAX_IN_FLIGHT) {
         throw new Violation(Violation.Kind.PROTOCOL, "too many batches are in flight");
       }

@@ -2,7 +2,7 @@ package dev.tidemark.sim;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
-import dev.tidemark.core.write.Hindsight;
+import dev.tidemark.core.write.DelayedTokenSource;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -53,7 +53,7 @@ final class SimDriver {
   private final Simulation sim;
   private final Trial trial;
   private final SimPipeline pipeline;
-  private final Hindsight hindsight;
+  private final DelayedTokenSource tokenSource;
   private final SimAppender appender;
 
   /** That of the collections which it creates. */
@@ -65,9 +65,9 @@ final class SimDriver {
     sealer = sim.join(new SimSealer(sim, "sealer"));
     pipeline = new SimPipeline(sim);
     appender = new SimAppender(sealer);
-    hindsight =
-        new Hindsight(
-            new Hindsight.Clock() {
+    tokenSource =
+        new DelayedTokenSource(
+            new DelayedTokenSource.Clock() {
               @Override
               public long nowMs() {
                 return sim.clock.nowMs();
@@ -248,7 +248,7 @@ final class SimDriver {
           outcome ->
               new Arrival(sim.nextId(), key, digest(), token, 0, 0, NEVER_HANGS_UP)
                   .send(
-                      hindsight,
+                      tokenSource,
                       attempt,
                       this::fence,
                       stopped -> fence(stopped, new Outcome<>(_ -> {}, _ -> {})),

@@ -3,7 +3,7 @@ package dev.tidemark.sim;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
-import dev.tidemark.core.write.Hindsight;
+import dev.tidemark.core.write.DelayedTokenSource;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a query node that passes calls on: the production {@link Hindsight} and {@link
- * Arrival}. Its clock stops while it is paused, as a frozen machine's does.
+ * The part of a query node that passes calls on: the production {@link DelayedTokenSource} and
+ * {@link Arrival}. Its clock stops while it is paused, as a frozen machine's does.
  */
 final class SimRelay extends Peer {
   private static final long HEDGE_MS = 1_000;
@@ -23,7 +23,7 @@ final class SimRelay extends Peer {
   private final boolean appends;
   private long ranMs;
   private SimAppender appender = new SimAppender(this);
-  private Hindsight known = newHindsight();
+  private DelayedTokenSource known = newTokenSource();
 
   /**
    * Unless it {@code appends}, small writes go to workers too, as they do when their exact size
@@ -35,9 +35,9 @@ final class SimRelay extends Peer {
     this.appends = appends;
   }
 
-  private Hindsight newHindsight() {
-    return new Hindsight(
-        new Hindsight.Clock() {
+  private DelayedTokenSource newTokenSource() {
+    return new DelayedTokenSource(
+        new DelayedTokenSource.Clock() {
           @Override
           public long nowMs() {
             return ranMs;
@@ -55,7 +55,7 @@ final class SimRelay extends Peer {
     super.boot();
     ranMs = 0;
     appender = new SimAppender(this);
-    known = newHindsight();
+    known = newTokenSource();
     count();
   }
 

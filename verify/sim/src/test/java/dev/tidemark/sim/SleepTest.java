@@ -118,15 +118,52 @@ class SleepTest extends Script {
     cluster(2, 100 * MB);
     List<String> small = sleepers("small", 6, 5);
     List<String> large = sleepers("large", 2, 40);
-    small.forEach(this::wake);
-    wake(large.getFirst());
-    run(40 * SECOND);
+    for (int round = 0; round < 2; round++) {
+      small.forEach(this::wake);
+      wake(large.getFirst());
+      run(40 * SECOND);
+    }
 
     wake(large.getLast());
 
     assertThat(small).noneMatch(this::isAsleep);
     assertThat(isAsleep(large.getFirst())).isTrue();
     wake(large.getFirst());
+  }
+
+  @Test
+  void aLargeCollectionThatIsSeldomSearchedDoesNotDisplaceSmallOnesAfterEachSearch() {
+    cluster(2, 100 * MB);
+    List<String> small = sleepers("small", 6, 5);
+    List<String> large = sleepers("large", 2, 40);
+    for (int round = 0; round < 2; round++) {
+      small.forEach(this::wake);
+      run(40 * SECOND);
+      wake(large.getFirst());
+    }
+    run(5 * SECOND);
+
+    wake(large.getLast());
+
+    assertThat(small).noneMatch(this::isAsleep);
+  }
+
+  @Test
+  void aSweepOfSmallCollectionsLeavesALargerOneThatIsSearchedNowAndThen() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 40);
+    List<String> swept = sleepers("swept", 40, 2);
+    for (int round = 0; round < 2; round++) {
+      wake(SHOP);
+      run(40 * SECOND);
+    }
+
+    for (String name : swept) {
+      wake(name);
+      run(300);
+    }
+
+    assertThat(isAsleep(SHOP)).isFalse();
   }
 
   @Test
@@ -147,8 +184,10 @@ class SleepTest extends Script {
     sim.store.slow = true;
     sleeper(SHOP, 85);
     keepSearching(10, sleepers("small", 30, 10).toArray(String[]::new));
-    run(3 * SECOND);
-    wake(SHOP);
+    for (int round = 0; round < 4; round++) {
+      run(3 * SECOND);
+      wake(SHOP);
+    }
   }
 
   @Test
@@ -332,6 +371,19 @@ class SleepTest extends Script {
     sim.state(SHOP).placement().entries().forEach(node -> sim.node(node).kill());
     failOver();
     assertThat(outcome(search).refusal).isNull();
+  }
+
+  @Test
+  void aWakeGetsTheRoomThatADeadNodePinnedOnceThosePinsExpire() {
+    cluster(2, 100 * MB);
+    sleeper(SHOP, 60);
+    sleeper("other", 60);
+    wake("other");
+    sim.nodes.getLast().kill();
+
+    ask(SHOP);
+
+    until(Timing.PIN_EXPIRY_MS + 5 * SECOND, "its wake", () -> outcome(ask(SHOP)).refusal == null);
   }
 
   @Test

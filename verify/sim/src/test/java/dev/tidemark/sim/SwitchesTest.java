@@ -2,7 +2,7 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Trail;
+import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.known.KnownBug;
@@ -60,11 +60,14 @@ class SwitchesTest {
     return write;
   }
 
-  private Trail trail() {
-    return sim.state(DRAFT).trail().orElseThrow();
+  private ChangesSinceFork sinceFork() {
+    return sim.state(DRAFT).sinceFork().orElseThrow();
   }
 
-  /** The stream outlasts a trail that was not folded, and its ids are in both, one or neither. */
+  /**
+   * The stream is longer than a draft could note without folding, and its ids are in both, one or
+   * neither.
+   */
   @ParameterizedTest
   @CsvSource({"false, false, 4", "false, true, 7", "true, false, 7", "true, true, 4"})
   void aRebuildBesideAStreamKeepsEveryWriteAndRefusesNone(
@@ -83,7 +86,7 @@ class SwitchesTest {
     for (int from = 20; from < 140; from += 40) {
       put(DRAFT, from, from + 40);
       sim.clock.run(4_000);
-      assertThat(trail().entries()).hasSizeLessThan(100);
+      assertThat(sinceFork().entries()).hasSizeLessThan(100);
     }
     sim.call(steering.publishing(DRAFT, 0));
     sim.clock.run(1_000);
@@ -167,10 +170,10 @@ class SwitchesTest {
     put(SHOP, 50, 51);
     assertThat(steering.refusalOf(steering.publishing(DRAFT, 0.9)))
         .hasMessageContaining("min_rows_share");
-    assertThat(trail().isBehind()).isFalse();
+    assertThat(sinceFork().isBehind()).isFalse();
 
     put(DRAFT, 10, 100);
-    assertThat(trail().isBehind()).isTrue();
+    assertThat(sinceFork().isBehind()).isTrue();
     sim.call(steering.publishing(DRAFT, 0.9));
     sim.convergence.require();
   }
@@ -234,7 +237,8 @@ class SwitchesTest {
   }
 
   /**
-   * The trail is folded across the field's arrival, while the earlier patches wait for a worker.
+   * The changes since the fork are folded across the field's arrival, while the earlier patches
+   * wait for a worker.
    */
   @Test
   void aFieldThatIsAddedBehindWaitingPatchesDoesNotStopThem() {
@@ -250,7 +254,7 @@ class SwitchesTest {
       }
       write(SHOP, List.of(Row.written(id, 1, Row.Kind.PATCH, sim.nextId(), 0)));
     }
-    sim.await(60_000, () -> trail().entries().size() < 20 ? null : "a fold of the trail");
+    sim.await(60_000, () -> sinceFork().entries().size() < 20 ? null : "a fold of the changes");
     sim.workers.getFirst().failsConversions = false;
 
     sim.convergence.require();
@@ -332,7 +336,7 @@ class SwitchesTest {
     assertThat(sim.state(DRAFT).newestSpec().fields()).contains(COLOUR);
 
     assertThat(steering.refusalOf(built)).hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
-    assertThat(sim.state(DRAFT).trail().map(Trail::overlay)).isPresent();
+    assertThat(sim.state(DRAFT).sinceFork().map(ChangesSinceFork::overlay)).isPresent();
     sim.clock.run(2_000);
     assertThat(sim.tally.publishes).isEqualTo(1);
   }

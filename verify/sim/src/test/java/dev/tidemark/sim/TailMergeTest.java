@@ -50,6 +50,9 @@ class TailMergeTest extends Script {
     sim.workers.forEach(worker -> worker.bytesPerSecond = 100_000);
     put(3_000, 1);
 
+    assertThat(writes.subList(0, 3_900)).as("some wait").anyMatch(write -> !write.ended());
+    until(3 * SECOND, "every write to end", () -> writes.stream().allMatch(Client.Write::ended));
+
     assertThat(writes)
         .map(write -> write.refusal)
         .filteredOn(Objects::nonNull)

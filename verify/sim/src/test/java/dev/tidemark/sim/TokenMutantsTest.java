@@ -63,7 +63,7 @@ class TokenMutantsTest {
   @Test
   void aWakingNodeThatUsesTheNewsAtOnce() throws Exception {
     assertCaught(
-        "write/Hindsight.java",
+        "write/DelayedTokenSource.java",
         "long atMs = call.readMs();",
         "long atMs = 0; if (atMs == 0) return latest;",
         "LATE_CALL|saved twice");
@@ -71,6 +71,6 @@ class TokenMutantsTest {
 
   @Test
   void aNodeThatRenewsATokenForACallerWhoHasHungUp() throws Exception {
-    assertCaught("write/Passage.java", "if (gone)", "if (false)", LATE_DROP);
+    assertCaught("write/ForwardedWrite.java", "if (gone)", "if (false)", LATE_DROP);
   }
 }

@@ -14,12 +14,12 @@ import dev.tidemark.bench.run.Plan;
 import dev.tidemark.bench.run.Testbed;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Workload;
-import dev.tidemark.cli.Connection;
+import dev.tidemark.cli.ConnectionOptions;
 import dev.tidemark.cli.Output;
 import dev.tidemark.cli.TopologyOptions;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.ClusterFile;
-import dev.tidemark.local.Share;
+import dev.tidemark.local.MachineShare;
 import dev.tidemark.local.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +66,7 @@ import picocli.CommandLine.Parameters;
 final class BenchCommand implements Callable<Integer> {
   @Mixin BenchOptions options;
   @Mixin Result result;
-  @Mixin Connection connection;
+  @Mixin ConnectionOptions connection;
 
   @Option(
       names = "--dir",
@@ -111,7 +111,7 @@ final class BenchCommand implements Callable<Integer> {
         : ClusterFile.read(dir).processes().stream().map(ClusterFile.Entry::pid).toList();
   }
 
-  private int runShare(Share share) throws IOException {
+  private int runShare(MachineShare share) throws IOException {
     Path home = Objects.requireNonNullElse(dir, Path.of("data"));
     var run = new MachineRun(share, home, options.workload(), result.output::note);
     Optional<Report> merged = run.execute(options.seed, loadOnly);

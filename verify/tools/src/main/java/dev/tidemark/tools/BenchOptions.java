@@ -98,7 +98,8 @@ final class BenchOptions {
       description =
           "In place of a drill: kill, stop, pause or cut off the leader, a follower, a worker, the"
               + " busiest node or a process by its id, for 5 s unless it says. For example"
-              + " kill:leader@20 or cut:node@60+10.")
+              + " kill:leader@20 or cut:node@60+10. For prices, wipe:coordinators@20 takes all their disks and"
+              + " restores from the archive.")
   List<String> faults = new ArrayList<>();
 
   @Option(names = "--seconds", description = "How long to time the load.")

@@ -52,6 +52,20 @@ final class BigBenchCommand implements Callable<Integer> {
       description = "Default: 4096 times the scale, and at least 512.")
   @Nullable Long workerHeapMib;
 
+  @Option(names = "--worker-slots", paramLabel = "N", description = "Default: 8.")
+  int workerSlots = 8;
+
+  @Option(
+      names = "--by-shard",
+      description = "Import batches that each have one shard's rows, which fills the node sooner.")
+  boolean byShard;
+
+  @Option(
+      names = "--import-workers",
+      paramLabel = "N",
+      description = "Import with so many workers, and then stop all but one. Default: 1.")
+  int importWorkers = 1;
+
   @Option(
       names = "--away",
       paramLabel = "SECONDS",
@@ -94,11 +108,25 @@ final class BigBenchCommand implements Callable<Integer> {
     }
     double rate = streamMbS != null ? streamMbS : 70 * scale;
     long heapMib = workerHeapMib != null ? workerHeapMib : Math.max(512, (long) (4096 * scale));
-    if (!(scale >= 0.001 && rate > 0 && heapMib >= 128 && away > 0)) {
+    if (!(scale >= 0.001
+        && rate > 0
+        && heapMib >= 128
+        && workerSlots > 0
+        && importWorkers > 0
+        && away > 0)) {
       throw refusal(
           "--scale is at least 0.001, --worker-heap-mib at least 128, and the rest more than 0");
     }
-    return new BigPlan(scale, rate, heapMib << 20, Duration.ofSeconds(away), endpoint, seed);
+    return new BigPlan(
+        scale,
+        rate,
+        heapMib << 20,
+        workerSlots,
+        byShard,
+        importWorkers,
+        Duration.ofSeconds(away),
+        endpoint,
+        seed);
   }
 
   private ParameterException refusal(String message) {

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
-/** Says which column goes where. Names match by their {@link Closeness}. */
+/** Says which column goes where. Names match by their {@link NameFit}. */
 final class Columns {
   static final String DELETE = "_delete";
   static final String PATCH = "_patch";
@@ -267,11 +267,11 @@ final class Columns {
     }
     String field = declaredFor(column, rivals);
     if (field == null && !isId) {
-      field = nameOf(rivals.isEmpty() ? column : Closeness.spelledOut(column));
+      field = nameOf(rivals.isEmpty() ? column : NameFit.spelledOut(column));
     }
-    if (field != null && Closeness.hasSymbols(column)) {
+    if (field != null && NameFit.hasSymbols(column)) {
       String other = symbolic.computeIfAbsent(field, _ -> column);
-      if (Closeness.of(other, column) == Closeness.NONE) {
+      if (NameFit.of(other, column) == NameFit.NONE) {
         throw twoColumnsFill(field);
       }
     }
@@ -291,7 +291,7 @@ final class Columns {
   }
 
   private static boolean meansOnly(String name, String key, List<String> namesakes) {
-    return Closeness.best(name, namesakes).equals(List.of(key));
+    return NameFit.best(name, namesakes).equals(List.of(key));
   }
 
   /** By field, each column so far whose currency its field's name does not say. */
@@ -302,7 +302,7 @@ final class Columns {
         .removeIf(
             each ->
                 !CURRENCY.matcher(each.getValue()).find()
-                    || Closeness.of(each.getKey(), each.getValue()) != Closeness.BUT_FOR_SYMBOLS);
+                    || NameFit.of(each.getKey(), each.getValue()) != NameFit.BUT_FOR_SYMBOLS);
     return unnamed;
   }
 
@@ -312,13 +312,11 @@ final class Columns {
 
   /** {@code Discount %} leaves the field {@code discount} to a column {@code Discount}. */
   private @Nullable String declaredFor(String column, List<String> rivals) {
-    Closeness tooFar =
-        rivals.stream().allMatch(Closeness::hasSymbols)
-            ? Closeness.NONE
-            : Closeness.BUT_FOR_SYMBOLS;
+    NameFit tooFar =
+        rivals.stream().allMatch(NameFit::hasSymbols) ? NameFit.NONE : NameFit.BUT_FOR_SYMBOLS;
     return declared.stream()
-        .filter(field -> Closeness.of(field, column).compareTo(tooFar) < 0)
-        .min(Comparator.comparing(field -> Closeness.of(field, column)))
+        .filter(field -> NameFit.of(field, column).compareTo(tooFar) < 0)
+        .min(Comparator.comparing(field -> NameFit.of(field, column)))
         .orElse(null);
   }
 
@@ -338,14 +336,14 @@ final class Columns {
       String column, Map<String, String> settings, List<String> namesakes) {
     return settings.entrySet().stream()
         .filter(setting -> names(setting.getKey(), column, namesakes))
-        .min(Comparator.comparing(setting -> Closeness.of(setting.getKey(), column)))
+        .min(Comparator.comparing(setting -> NameFit.of(setting.getKey(), column)))
         .map(Map.Entry::getValue)
         .orElse(null);
   }
 
   /** Whether a name in a flag stands for this column. */
   private static boolean names(String name, String column, List<String> namesakes) {
-    List<String> best = Closeness.best(name, namesakes);
+    List<String> best = NameFit.best(name, namesakes);
     if (best.size() > 1) {
       throw Checks.bad(
           "%s could be %s: name the column exactly"

@@ -36,11 +36,7 @@ final class CsvRows implements RowReader {
   private final List<String> names;
   private final HeaderNames headerNames;
   private final Records records;
-
-  /** The id's column, or -1 if lines may be patches or deletes, which lack words too. */
-  private final int idAt;
-
-  private List<String> previous = List.of();
+  private final TotalLines totals;
   private boolean doubtedQuote;
 
   /** The first row's line, and how many cells it has. */
@@ -54,12 +50,7 @@ final class CsvRows implements RowReader {
     this.header = readHeader(text, options);
     this.names = distinct(header.names(), idAt(header.names(), options), doubts);
     this.headerNames = new HeaderNames(header.names(), idAt(header.names(), options));
-    boolean edits =
-        options.keepsOtherFields()
-            || names.contains(Columns.UPSERT)
-            || names.contains(Columns.PATCH)
-            || names.contains(Columns.DELETE);
-    this.idAt = edits ? -1 : idAt(names, options);
+    this.totals = new TotalLines(names, idAt(names, options), options);
     char separator = header.separator();
     this.records =
         separator == '\t' || separator == '|'
@@ -82,7 +73,7 @@ final class CsvRows implements RowReader {
           names.contains(column)
               || (names.size() != idAt
                   && !Columns.KEYS.contains(column)
-                  && !fields.add(Columns.nameOf(Closeness.spelledOut(column))));
+                  && !fields.add(Columns.nameOf(NameFit.spelledOut(column))));
       if (repeats && !column.isEmpty()) {
         int number = 2;
         do {
@@ -100,13 +91,14 @@ final class CsvRows implements RowReader {
   @Override
   public @Nullable RawRow next() throws IOException {
     while (records.next() instanceof Records.Cells(long line, List<String> cells)) {
-      if (isSum(cells)) {
-        doubts.accept("Line " + line + " is a sum of the others, and is left out.");
-      } else if (any(cells, cell -> !cell.isBlank()) && !repeatsHeader(line, cells)) {
+      if (!any(cells, cell -> !cell.isBlank()) || repeatsHeader(line, cells)) {
+        continue;
+      }
+      if (!totals.isTotal(line, cells)) {
         doubtQuotes(line, cells);
-        previous = cells;
         return row(line, cells);
       }
+      doubts.accept("Line " + line + " is a sum of the others, and is left out.");
     }
     return null;
   }
@@ -133,27 +125,6 @@ final class CsvRows implements RowReader {
     return false;
   }
 
-  /**
-   * Whether a line is a spreadsheet's total: called so, with nothing but numbers, and no words
-   * where the row before it has some. A product that is called Total has words of its own.
-   */
-  private boolean isSum(List<String> cells) {
-    if (idAt < 0
-        || cells.size() != previous.size()
-        || idAt >= cells.size()
-        || !RowConverter.isTotal(cells.get(idAt))) {
-      return false;
-    }
-    boolean lacksWords = false;
-    for (int at = 0; at < cells.size(); at++) {
-      if (at != idAt && hasWords(cells.get(at))) {
-        return false;
-      }
-      lacksWords |= cells.get(at).isEmpty() && hasWords(previous.get(at));
-    }
-    return lacksWords;
-  }
-
   /** Setting up a stream costs more than looking at a row's cells does. */
   private static boolean any(List<String> cells, Predicate<String> test) {
     for (String cell : cells) {
@@ -162,10 +133,6 @@ final class CsvRows implements RowReader {
       }
     }
     return false;
-  }
-
-  private static boolean hasWords(String cell) {
-    return cell.codePoints().anyMatch(Character::isLetter) && Money.read(cell, true) == null;
   }
 
   /** A stray quote that a later one closes is valid CSV, and joins the rows between into one. */
@@ -280,7 +247,7 @@ final class CsvRows implements RowReader {
   }
 
   private static int idAt(List<String> names, ReadOptions options) {
-    List<String> best = Closeness.best(options.id, names);
+    List<String> best = NameFit.best(options.id, names);
     int at = best.isEmpty() ? -1 : names.indexOf(best.getFirst());
     String handle =
         at < 0 && options.id.equals(ReadOptions.DEFAULT_ID) ? ShopifyRows.handleOf(names) : null;

@@ -18,6 +18,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one column's values have looked like, and the type that follows. Where two types would fit,
  * it takes the one that loses nothing, and says so.
+ *
+ * <p>The first of these that fits decides. A column that
+ *
+ * <ul>
+ *   <li>has arrays of numbers, of one length, that look like embeddings or are named so: {@code
+ *       vector}
+ *   <li>is named as a code, size or list, such as {@code sku}, {@code ean} or {@code tags}: {@code
+ *       keyword}, unless it has JSON numbers
+ *   <li>is empty: {@code double} if named as a price, {@code text} if as a title or description,
+ *       and otherwise no field yet
+ *   <li>has numbers, but also words, or numbers that would not come back as written ({@code 007},
+ *       {@code +44}, {@code 2E3}): {@code keyword}. If it is named as an amount, such as price or
+ *       stock, only a leading zero does that, and a word is an error.
+ *   <li>has whole numbers, and is named as a count or id, or has over 7 digits and is no amount:
+ *       {@code long}
+ *   <li>has other numbers, or amounts such as {@code $15.00}: {@code double}. A second currency is
+ *       an error.
+ *   <li>has only true, false, yes or no; or only dates: {@code boolean}; {@code date}
+ *   <li>has HTML, is named as a title or description, or has phrases and is not named as a brand,
+ *       category or the like: {@code text}, searched by words
+ *   <li>has anything else: {@code keyword}, filtered, sorted and counted by its exact value
+ * </ul>
  */
 final class Evidence {
   private static final Pattern TWO_WORDS = Pattern.compile("\\p{L}{2}\\P{L}*\\s\\P{L}*\\p{L}{2}");

@@ -166,7 +166,7 @@ public final class RowSource implements Closeable {
   }
 
   Checked check(CollectionSpec spec) {
-    RowConverter converter = converter(spec);
+    RowTyper converter = converter(spec);
     var lines = new CheckedLines(spec, keptBytes);
     named = new NamedFields();
     var ids = new RepeatedIds();
@@ -232,7 +232,7 @@ public final class RowSource implements Closeable {
   /** Hands over the rows of a file, or the first rows of a stream, and uses none up. */
   void peek(CollectionSpec spec, Consumer<Line> action) {
     if (!replay("Comparing", spec, action)) {
-      RowConverter converter = converter(spec);
+      RowTyper converter = converter(spec);
       look("Comparing", raw -> action.accept(converter.convert(raw)));
     }
   }
@@ -270,7 +270,7 @@ public final class RowSource implements Closeable {
     if (replay("Saving", spec, action)) {
       return;
     }
-    RowConverter converter = converter(spec);
+    RowTyper converter = converter(spec);
     Consumer<RawRow> convert = raw -> action.accept(converter.convert(raw));
     var rows = new AtomicLong(look("Saving", convert));
     Consumer<RawRow> save =
@@ -307,7 +307,7 @@ public final class RowSource implements Closeable {
   private CollectionSpec grow(
       CollectionSpec spec,
       List<RawRow> rows,
-      RowConverter converter,
+      RowTyper converter,
       Function<Field, CollectionSpec> addField) {
     var inference = new Inference(options, spec.fields());
     preview.forEach(inference::observe);
@@ -325,8 +325,8 @@ public final class RowSource implements Closeable {
     return rows.size() < STREAM_PREVIEW_ROWS && bytes < STREAM_PREVIEW_BYTES;
   }
 
-  private RowConverter converter(CollectionSpec spec) {
-    return new RowConverter(spec, options, () -> survey(spec.fields()).conventions(), doubts);
+  private RowTyper converter(CollectionSpec spec) {
+    return new RowTyper(spec, options, () -> survey(spec.fields()).conventions(), doubts);
   }
 
   /** Reads the rows for it at most once, and only when asked. */

@@ -53,7 +53,7 @@ final class ShopifyRows implements RowReader {
     this.title =
         columns.stream().filter(c -> Columns.key(c).equals("title")).findFirst().orElse(null);
     this.ofProduct = columns.stream().filter(is(OF_PRODUCT)).toList();
-    String named = Closeness.best(options.id, columns).stream().findFirst().orElse(null);
+    String named = NameFit.best(options.id, columns).stream().findFirst().orElse(null);
     this.hasId = named != null;
     this.id = Objects.requireNonNullElse(named, options.id);
   }

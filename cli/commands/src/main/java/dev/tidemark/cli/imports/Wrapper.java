@@ -58,7 +58,7 @@ final class Wrapper {
   }
 
   boolean isId(String name) {
-    return Closeness.of(options.id, name) != Closeness.NONE;
+    return NameFit.of(options.id, name) != NameFit.NONE;
   }
 
   void sawOne(List<String> path) {

@@ -88,7 +88,7 @@ class ExportsTest extends FilesTest {
         arguments("Prices\nid,'Price\n(incl. VAT)'\n1,9.5\n", "1 {'price_incl_vat':9.5}"),
         arguments("id,title,price\n1,Mug,$4\nTotal,,$4\n", "1 {'title':'Mug','price':4.0}"),
         arguments("id,title\n1,Mug\nTotal,Cereal\n", "1 {'title':'Mug'}|Total {'title':'Cereal'}"),
-        arguments("id,price\n1,4\nTotal,4\n", "1 {'price':4.0}|Total {'price':4.0}"));
+        arguments("id,price\n1,4\nTotal,5\n", "1 {'price':4.0}|Total {'price':5.0}"));
   }
 
   @Test

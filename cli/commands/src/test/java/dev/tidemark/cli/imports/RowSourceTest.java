@@ -70,7 +70,7 @@ class RowSourceTest {
         arguments(
             header + "1,a,2\n2,b,1,5\n", "line 3: the header has 3 columns, and this row has 4"),
         arguments(header + "1,a,2\n2,b", "line 3: the header has 3 columns, and this row has 2"),
-        arguments(header + "1,a,2\n\n,Total,2\n", "line 4: it has no id"),
+        arguments(header + "1,a,2\n\n,Total,3\n", "line 4: it has no id"),
         arguments("id,title\n1,a\n2,\"b\n3,c\n", "line 3: a quoted value does not end"),
         arguments("id,title\n1,\"" + "a\n".repeat(3 << 20), "line 2: the row is too long"),
         arguments("{\"id\":\"1\"}\n{\"id\":\"2\",}\n", "line 2: bad JSON"),

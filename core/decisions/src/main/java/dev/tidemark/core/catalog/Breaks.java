@@ -34,8 +34,8 @@ public final class Breaks {
    * was lost, so unlike {@link #forced} this leaves versions, tokens, upload epochs, the store's
    * stamp and the sweep as they are.
    */
-  public static Batch skip(CatalogImage live, long unixTimeMs) {
-    return new Batch(
+  public static RecordBatch skip(CatalogImage live, long unixTimeMs) {
+    return new RecordBatch(
         live.position(), List.of(new CatalogRecord.NumbersSkipped(baseOfSkip(live, unixTimeMs))));
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *       below its {@link WriterWindows writer's floor}.
  *   <li>One whose subject has changed since its token, or whose key has been {@link Fences fenced}
  *       since, is refused. So is every other attempt with that token from now on, and none has a
- *       receipt, so its sender may take a fresh token, but see {@link Predecessors}.
+ *       receipt, so its sender may take a fresh token, but see {@link RecreatedCollections}.
  * </ol>
  */
 public final class CallRules {
@@ -63,7 +63,7 @@ public final class CallRules {
     Optional<Receipt> receipt = catalog.receipts().find(key(catalog, call));
     if (call.call() instanceof Call.Switch it
         && bodyIn(catalog, idOf(catalog, it), call)
-            .filter(stamp -> !Predecessors.isOfBody(stamp, call.digest()))
+            .filter(stamp -> !RecreatedCollections.isOfBody(stamp, call.digest()))
             .isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, ANOTHER_BODY);
     }
@@ -77,7 +77,7 @@ public final class CallRules {
       try {
         check(catalog, call.token(), name, call.key(), guards);
       } catch (TidemarkException why) {
-        throw Predecessors.refusal(
+        throw RecreatedCollections.refusal(
             catalog, name, call.token(), call.digest(), id -> bodyIn(catalog, id, call), why);
       }
     }
@@ -89,7 +89,7 @@ public final class CallRules {
     return new CatalogRecord.Called(
         bodyKey(idOf(catalog, (Call.Switch) call.call()), call),
         List.of(),
-        Predecessors.stamp(call.digest(), call.token()),
+        RecreatedCollections.stamp(call.digest(), call.token()),
         Receipts.family(Call.collectionOf(call)));
   }
 
@@ -274,7 +274,7 @@ public final class CallRules {
       }
       return Optional.empty();
     }
-    if (!Predecessors.isOfBody(receipt.digest(), write.digest())) {
+    if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest())) {
       throw conflict(ANOTHER_BODY, receipt.change());
     }
     return Optional.of(new Call.Saved(receipt.change(), true));
@@ -386,7 +386,7 @@ public final class CallRules {
   private static long stamp(Call.Write write) {
     return write.token() == null
         ? write.digest()
-        : Predecessors.stamp(write.digest(), write.token());
+        : RecreatedCollections.stamp(write.digest(), write.token());
   }
 
   /**
@@ -435,7 +435,7 @@ public final class CallRules {
     try {
       check(catalog, token, collection, write.key(), List.of(existence(collection)));
     } catch (TidemarkException why) {
-      throw Predecessors.refusal(
+      throw RecreatedCollections.refusal(
           catalog,
           collection,
           token,

@@ -103,16 +103,17 @@ public final class Catalog {
    *
    * @return whether the batch was accepted
    */
-  public boolean apply(Batch batch) {
+  public boolean apply(RecordBatch batch) {
     return apply(batch, FORMAT);
   }
 
   /** Applies a batch that was logged in {@code format}, with the meaning that it had then. */
-  public boolean apply(Batch batch, int format) {
-    if (batch.position() != position || (batch.term() != Batch.ANY_TERM && batch.term() != term)) {
+  public boolean apply(RecordBatch batch, int format) {
+    if (batch.position() != position
+        || (batch.term() != RecordBatch.ANY_TERM && batch.term() != term)) {
       return false;
     }
-    batch.records().forEach(record -> replay(record, format));
+    batch.records().forEach(format == FORMAT ? this::replay : new Upgrader(this, format)::replay);
     position++;
     return true;
   }
@@ -135,10 +136,6 @@ public final class Catalog {
 
   /** Applies one record. The planner calls this on its own copy, ahead of the log. */
   public void replay(CatalogRecord record) {
-    replay(record, FORMAT);
-  }
-
-  private void replay(CatalogRecord record, int format) {
     switch (record) {
       case CatalogRecord.TermStarted _ -> term++;
       case CatalogRecord.VersionsSkipped _ ->
@@ -169,38 +166,29 @@ public final class Catalog {
       case CatalogRecord.Created(CollectionSpec spec) -> create(spec, floor, null);
       case CatalogRecord.RestoreLeased(long id) -> lease(id);
       case CatalogRecord.CollectionRestored(CollectionState state) -> restore(state);
-      case CatalogRecord.Drafted r -> draft(r, format);
+      case CatalogRecord.Drafted r -> draft(r);
       case CatalogRecord.Staged r -> stage(r);
-      case CatalogRecord.OfTrail r ->
+      case CatalogRecord.OfChangesSinceFork r ->
           edit(
               r,
               edit ->
-                  edit.trail()
+                  edit.sinceFork()
                       .apply(r, get(DraftName.owner(r.collection())), ageOf(r.collection())));
-      case CatalogRecord.Published r -> {
-        CollectionState draft = get(r.draft());
-        SavedRows rows =
-            Objects.requireNonNull(draft.draft())
-                .published(SavedRows.of(draft, format), get(r.collection()), r.discards());
-        edit(r, edit -> edit.openEdition(rows, draft.counters().change()));
-      }
+      case CatalogRecord.Published r -> publish(r, SavedRows.of(get(r.draft())));
       case CatalogRecord.RolledBack r -> {
         SavedRows rows = get(r.collection()).checkpoint(r.checkpoint()).orElseThrow().rows();
         edit(r, edit -> edit.openEdition(rows, 0));
       }
-      case CatalogRecord.Checkpointed r ->
-          edit(
-              r,
-              edit ->
-                  edit.keep(
-                      new Checkpoint(
-                          r.name(), SavedRows.of(get(r.collection()), format), r.expiresAt())));
+      case CatalogRecord.Checkpointed r -> checkpoint(r, SavedRows.of(get(r.collection())));
       case CatalogRecord.Spilled r -> edit(r, edit -> edit.spill(r.checkpoint(), r.file()));
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
-      case CatalogRecord.Dropped(String name) -> drop(name, format);
-      case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec(), format < 3));
+      case CatalogRecord.Dropped(String name) -> revisions.drop(name, remove(name), uploadEpoch);
+      case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec()));
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
-      case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r, format));
+      case CatalogRecord.Saved r -> {
+        save(r);
+        countWrites(r);
+      }
       case CatalogRecord.Positioned r -> edit(r, CollectionEdit::position);
       case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
       case CatalogRecord.TailPromoted r ->
@@ -228,20 +216,32 @@ public final class Catalog {
     collections.replaceAll((_, state) -> new CollectionEdit(state).skipTo(base).result());
   }
 
-  private void draft(CatalogRecord.Drafted record, int format) {
-    CollectionState owner = get(DraftName.owner(record.spec().name()));
-    SavedRows rows = SavedRows.of(owner, format);
+  private void draft(CatalogRecord.Drafted record) {
+    String owner = DraftName.owner(record.spec().name());
+    SavedRows rows = SavedRows.of(get(owner));
+    draft(record, rows, List.of(), ChangesSinceFork.from(rows, true, ageOf(owner)));
+  }
+
+  void draft(
+      CatalogRecord.Drafted record,
+      SavedRows rows,
+      List<String> leftOut,
+      @Nullable ChangesSinceFork sinceFork) {
     var draft =
-        new Draft(
-            record.fromCurrent(),
-            record.follows(),
-            0,
-            0,
-            false,
-            format < 3 ? owner.newestSpec().fieldsNotIn(record.spec()) : List.of(),
-            false,
-            format < 3 ? null : Trail.from(rows, format, ageOf(owner.spec().name())));
+        new Draft(record.fromCurrent(), record.follows(), 0, 0, false, leftOut, false, sinceFork);
     createDraft(record.spec(), draft, record.fromCurrent() ? rows : null);
+  }
+
+  void publish(CatalogRecord.Published record, SavedRows ofDraft) {
+    CollectionState draft = get(record.draft());
+    SavedRows rows =
+        Objects.requireNonNull(draft.draft())
+            .published(ofDraft, get(record.collection()), record.discards());
+    edit(record, edit -> edit.openEdition(rows, draft.counters().change()));
+  }
+
+  void checkpoint(CatalogRecord.Checkpointed record, SavedRows rows) {
+    edit(record, edit -> edit.keep(new Checkpoint(record.name(), rows, record.expiresAt())));
   }
 
   private void stage(CatalogRecord.Staged record) {
@@ -286,7 +286,7 @@ public final class Catalog {
     }
   }
 
-  private CollectionState get(String name) {
+  CollectionState get(String name) {
     return collection(name).orElseThrow();
   }
 
@@ -327,30 +327,35 @@ public final class Catalog {
     revisions.mark(CallRules.subjectsOfRestored(state.spec()), uploadEpoch, floor);
   }
 
-  private void drop(String name, int format) {
+  /** Returns the collection's id. */
+  long remove(String name) {
     CollectionState dropped = Objects.requireNonNull(collections.remove(name), name);
     loggedBytes -= dropped.loggedBytes();
     countTail(dropped, -1);
     usage.forgetCollection(dropped.spec().id());
     tailCopyBytes -= dropped.draft() == null ? 0 : tailBytesOfOwner(name);
-    if (format >= 4) {
-      revisions.drop(name, dropped.spec().id(), uploadEpoch);
-    }
     drafts.computeIfPresent(
         DraftName.owner(name), (_, names) -> names.remove(name) && names.isEmpty() ? null : names);
     Counters last = dropped.counters();
     floor = Math.max(floor, Math.max(last.version(), last.change()));
     revision++;
+    return dropped.spec().id();
   }
 
-  private void save(CollectionEdit edit, CatalogRecord.Saved saved, int format) {
+  void save(CatalogRecord.Saved saved) {
+    edit(saved, edit -> save(edit, saved));
+  }
+
+  private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
     long change = edit.save(saved.change(), saved.external());
     edit.reach(saved.sources());
     receipts.charge(saved.collection(), saved.keys().size());
     saved.keys().forEach(key -> receipts.put(new Receipt(key, saved.digest(), change)));
     saved.writes().forEach(write -> receipts.put(saved.collection(), write, change));
-    // Members replay different parts of an older log, so nothing in it may count.
-    if (format >= 5 && !saved.writes().isEmpty()) {
+  }
+
+  private void countWrites(CatalogRecord.Saved saved) {
+    if (!saved.writes().isEmpty()) {
       long rows =
           saved.change() instanceof Change.Seal seal
               ? seal.segments().stream().mapToLong(Content::rowCount).sum()
@@ -374,7 +379,7 @@ public final class Catalog {
     countWrites(record, 1, rows);
   }
 
-  private void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
+  void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
     CollectionState before = collection(record.collection()).orElseThrow();
     var edit = new CollectionEdit(before);
     change.accept(edit);
@@ -548,8 +553,8 @@ public final class Catalog {
         .map(name -> Objects.requireNonNull(collection(name).orElseThrow().draft()))
         .anyMatch(
             draft ->
-                draft.trail() != null
-                    && !draft.trail().noRevisions()
+                draft.sinceFork() != null
+                    && !draft.sinceFork().noRevisions()
                     && draft.takesWritesOf(owner));
   }
 }

@@ -196,56 +196,58 @@ public sealed interface CatalogRecord {
 
   record RewriteOrdered(String collection) implements OfCollection {}
 
-  /** A record about a draft's {@link Trail}. */
-  sealed interface OfTrail extends OfCollection {}
+  /** A record about a draft's {@link ChangesSinceFork}. */
+  sealed interface OfChangesSinceFork extends OfCollection {}
 
   /** Gives a draft the seal that its collection has just saved. */
   record Followed(
       String collection,
       Map<String, Long> sources,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byFilter)
-      implements OfTrail {}
+      implements OfChangesSinceFork {}
 
   /**
    * Gives a draft all the entries of its collection's tail that come {@code after} a change.
    *
    * @param byFilter whether that is just one, and a delete by filter
    */
-  record FollowedTail(String collection, long after, boolean byFilter) implements OfTrail {}
+  record FollowedTail(String collection, long after, boolean byFilter)
+      implements OfChangesSinceFork {}
 
   /**
-   * Lays on a draft's rows its trail's entries, its collection's deleted rows' revisions, or both.
+   * Lays on a draft's rows the changes since the fork, its collection's deleted rows' revisions, or
+   * both.
    */
   record Carried(
       String collection,
       boolean tombstones,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutEntries)
-      implements OfTrail {}
+      implements OfChangesSinceFork {}
 
   /** Takes off a draft's rows all that was laid on them. */
-  record Lifted(String collection) implements OfTrail {}
+  record Lifted(String collection) implements OfChangesSinceFork {}
 
   /** The draft's newest seal is a delete by filter, which is to run again on its own rows. */
-  record Refiltered(String collection) implements OfTrail {}
+  record Refiltered(String collection) implements OfChangesSinceFork {}
 
   /** A draft has taken over what its collection's definition has gained. */
-  record Inherited(String collection) implements OfTrail {}
+  record Inherited(String collection) implements OfChangesSinceFork {}
 
   /**
    * A draft that 0.4.0 began goes on by this release's rules. Nothing lies on top of its rows.
    *
-   * @param began no later than the {@link Trail#began age at which it began}
+   * @param began no later than the {@link ChangesSinceFork#began age at which it began}
    */
-  record Upgraded(String collection, long began) implements OfTrail {}
+  record Upgraded(String collection, long began) implements OfChangesSinceFork {}
 
   /**
    * A copy stops following, and does without its collection's writes from seal {@code from} on. Its
    * own stay.
    */
-  record Unfollowed(String collection, long from) implements OfTrail {}
+  record Unfollowed(String collection, long from) implements OfChangesSinceFork {}
 
   /** A draft's collection has acknowledged something that cannot be carried over. */
-  record Missed(String collection, String what) implements OfTrail {}
+  record Missed(String collection, String what) implements OfChangesSinceFork {}
 
   /**
    * Makes a draft's saved rows the collection's next edition.

@@ -81,7 +81,7 @@ public final class CellDirectory {
     Image here = live.directory();
     CellId source = idOf(backup);
     if (!source.isFirst()) {
-      // Into a cluster that joins nothing, any cell's backup is restored as a cluster of its own.
+      // Into coordinators without --join, any cell's backup is restored as a cluster of its own.
       return here == null ? null : new Image(successor(here.cells(), backup, base), Map.of());
     }
     Image saved = backup.directory();

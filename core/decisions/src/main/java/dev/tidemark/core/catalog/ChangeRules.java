@@ -46,9 +46,12 @@ public final class ChangeRules {
     }
     if (change instanceof Change.Fold fold
         && !fold.outputs().isEmpty()
-        && state.trail().filter(it -> !it.runOf(Set.copyOf(fold.inputs())).isEmpty()).isPresent()) {
+        && state
+            .sinceFork()
+            .filter(it -> !it.runOf(Set.copyOf(fold.inputs())).isEmpty())
+            .isPresent()) {
       change.objects().forEach(object -> checkFile(catalog, state.spec(), object, floor));
-      return; // It shortens a draft's trail, which no node loads.
+      return; // It folds a draft's changes since the fork, which no node loads.
     }
     boolean amends = OpaqueCompaction.sealAmendedBy(state, change).isPresent();
     if (opening != null

@@ -83,12 +83,14 @@ final class CollectionEdit {
         ageOffset);
   }
 
-  /** Searches keep their definition until a version names this one, unless it is {@code atOnce}. */
-  void redefine(CollectionSpec newSpec, boolean atOnce) {
+  /** Searches keep their definition until a version names this one. */
+  void redefine(CollectionSpec newSpec) {
     spec = newSpec;
-    if (atOnce) {
-      current = current.naming(null); // The state then gives current and next the new one.
-    }
+  }
+
+  void redefineAtOnce(CollectionSpec newSpec) {
+    redefine(newSpec);
+    current = current.naming(null); // The state then gives current and next the new one.
   }
 
   void place(Placement newPlacement, long revision) {
@@ -116,7 +118,7 @@ final class CollectionEdit {
   long save(Change change, @Nullable Boolean external) {
     long number = ++lastChange;
     if (draft != null && (change instanceof Change.Seal || spec.opaque())) {
-      trail().changed();
+      sinceFork().changed();
     }
     switch (change) {
       case Change.Seal seal -> {
@@ -150,7 +152,7 @@ final class CollectionEdit {
     if (draft == null) {
       tail = tail.append(++lastChange, lastSeal, age, write);
     } else {
-      trail().changed();
+      sinceFork().changed();
       addLines(before.newestSpec(), List.of(new TailEntry(0, age, 0, 0, write.lines())));
     }
     sealed();
@@ -290,8 +292,10 @@ final class CollectionEdit {
     }
   }
 
-  TrailEdit trail() {
-    return new TrailEdit(this, before);
+  SinceForkEdit sinceFork() {
+    return Upgrader.awaitsUpgrade(before)
+        ? new Upgrader.OlderDraftEdit(this, before)
+        : new SinceForkEdit(this, before);
   }
 
   Draft draft() {
@@ -400,9 +404,9 @@ final class CollectionEdit {
   /** Saves the positions that came with a change of its own. */
   void reach(Map<String, Long> positions) {
     advance(positions);
-    Trail trail = draft == null ? null : draft.trail();
-    if (trail != null && !positions.isEmpty()) {
-      draft = draft().with(trail.owning(positions.keySet()));
+    ChangesSinceFork sinceFork = draft == null ? null : draft.sinceFork();
+    if (sinceFork != null && !positions.isEmpty()) {
+      draft = draft().with(sinceFork.owning(positions.keySet()));
     }
   }
 
@@ -428,7 +432,7 @@ final class CollectionEdit {
 
   private void fold(Change.Fold fold) {
     var inputs = Set.copyOf(fold.inputs());
-    if (draft != null && trail().fold(inputs, fold.outputs())) {
+    if (draft != null && sinceFork().fold(inputs, fold.outputs())) {
       return;
     }
     List<Waiting> run =

@@ -167,8 +167,8 @@ public record CollectionState(
     return draft == null || version.through() >= draft.filled();
   }
 
-  public Optional<Trail> trail() {
-    return Optional.ofNullable(draft).map(Draft::trail);
+  public Optional<ChangesSinceFork> sinceFork() {
+    return Optional.ofNullable(draft).map(Draft::sinceFork);
   }
 
   public Optional<Checkpoint> checkpoint(String name) {
@@ -237,7 +237,7 @@ public record CollectionState(
 
   /** The bytes of current and the waiting changes that are in the log, and not yet in the store. */
   public long loggedBytes() {
-    long bytes = trail().map(Trail::loggedBytes).orElse(0L);
+    long bytes = sinceFork().map(ChangesSinceFork::loggedBytes).orElse(0L);
     bytes += current.all().loggedBytes();
     for (Waiting change : waiting) {
       // The shards of a copy share their segments, which the collection has counted already.
@@ -253,8 +253,8 @@ public record CollectionState(
   }
 
   /**
-   * Every file in the store that a retained version, a waiting change, a checkpoint or a trail
-   * uses.
+   * Every file in the store that a retained version, a waiting change, a checkpoint or a draft's
+   * {@link ChangesSinceFork} uses.
    */
   public Set<String> files() {
     var files = new HashSet<String>();
@@ -269,8 +269,8 @@ public record CollectionState(
     for (Checkpoint checkpoint : checkpoints) {
       checkpoint.rows().pieces().forEach(piece -> addFiles(piece.content().objects(), files));
     }
-    trail().stream()
-        .flatMap(Trail::pieces)
+    sinceFork().stream()
+        .flatMap(ChangesSinceFork::pieces)
         .forEach(piece -> addFiles(piece.content().objects(), files));
     return files;
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Field;
@@ -15,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * What makes a collection a draft.
  *
  * @param filled the last of the seals that bring it the collection's rows, if it is a copy
- * @param lastOwn its newest seal that did not come from its trail
- * @param overrun whether it has missed writes, since its trail was full
+ * @param lastOwn its newest seal that was not carried over from the collection
+ * @param overrun whether it has missed writes, since too many had piled up since the fork
  * @param leftOut in a draft of format 2: the collection's fields that it was made without
  * @param changed whether it has had a change of its own
- * @param trail null in a draft of format 2, which does not know where it began, and in one that
+ * @param sinceFork null in a draft of format 2, which does not know where it began, and in one that
  *     only loads a checkpoint for a rollback
  */
 public record Draft(
@@ -30,11 +31,12 @@ public record Draft(
     boolean overrun,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean changed,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trail trail) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("trail")
+        @Nullable ChangesSinceFork sinceFork) {
   public Draft {
     leftOut = Objects.requireNonNullElse(leftOut, List.of());
     // Format 2 does not say where a copy's filling ends, but it is no later than this.
-    filled = fromCurrent && trail == null && filled == 0 ? lastOwn : filled;
+    filled = fromCurrent && sinceFork == null && filled == 0 ? lastOwn : filled;
   }
 
   /**
@@ -59,7 +61,7 @@ public record Draft(
    */
   public boolean needsRowsFor(Content seal) {
     return seal.editCount() > 0
-        || (seal.deleteCount() > 0 && trail != null && !trail.noRevisions());
+        || (seal.deleteCount() > 0 && sinceFork != null && !sinceFork.noRevisions());
   }
 
   /** Whether it has just its collection's rows. */
@@ -70,18 +72,18 @@ public record Draft(
   /** Whether a draft that began now would be no different. */
   public boolean isAsNew(CollectionState collection) {
     return !changed
-        && trail != null
-        && trail.isOf(collection)
-        && trail.missed() == null
-        && collection.counters().seal() <= trail.start().through();
+        && sinceFork != null
+        && sinceFork.isOf(collection)
+        && sinceFork.missed() == null
+        && collection.counters().seal() <= sinceFork.start().through();
   }
 
   /** Whether it still notes the collection's writes. */
   public boolean takesWritesOf(CollectionState collection) {
     return !overrun
-        && (trail == null
+        && (sinceFork == null
             ? follows
-            : trail.isOf(collection) && (follows || trail.missed() == null));
+            : sinceFork.isOf(collection) && (follows || sinceFork.missed() == null));
   }
 
   /** Why publishing it would lose something that its collection has acknowledged, if it would. */
@@ -90,7 +92,7 @@ public record Draft(
     if (overrun) {
       return Optional.of(OVERRUN);
     }
-    if (trail == null) {
+    if (sinceFork == null) {
       boolean sawAll =
           hasIndexesOf(spec, draft.newestSpec())
               && (collection.counters().seal() == 0
@@ -104,16 +106,19 @@ public record Draft(
           : Optional.of(
               "the draft is from before 0.4.0, and may lack later changes of " + spec.name());
     }
-    if (!trail.isOf(collection)) {
+    if (!sinceFork.isOf(collection)) {
       return Optional.of(
           "%s was published or rolled back as change %d after the draft began, and that would be undone"
               .formatted(spec.name(), spec.edition()));
     }
-    return Optional.ofNullable(trail.missed())
+    return Optional.ofNullable(sinceFork.missed())
         .map(what -> "the draft cannot take over %s, which would be lost".formatted(what));
   }
 
-  /** Without a trail, other settings may be the draft's choice or the collection's later one. */
+  /**
+   * Without {@link #sinceFork}, other settings may be the draft's choice or the collection's later
+   * one.
+   */
   private static boolean hasIndexesOf(CollectionSpec collection, CollectionSpec draft) {
     return collection.fields().stream()
         .filter(draft.fields()::contains)
@@ -124,13 +129,13 @@ public record Draft(
 
   /** Its rows, with the positions of sources that its collection has after its publish. */
   SavedRows published(SavedRows rows, CollectionState collection, boolean discards) {
-    if (trail == null) {
+    if (sinceFork == null) {
       return rows;
     }
-    var positions = new TreeMap<>(discards ? trail.start().sources() : collection.sources());
+    var positions = new TreeMap<>(discards ? sinceFork.start().sources() : collection.sources());
     var kept = new TreeMap<>(rows.sources());
     if (!discards) {
-      kept.keySet().retainAll(trail.ownSources());
+      kept.keySet().retainAll(sinceFork.ownSources());
     }
     positions.putAll(kept);
     return new SavedRows(
@@ -138,26 +143,26 @@ public record Draft(
   }
 
   Draft afterFilling() {
-    return new Draft(fromCurrent, follows, lastOwn, lastOwn, overrun, leftOut, changed, trail);
+    return new Draft(fromCurrent, follows, lastOwn, lastOwn, overrun, leftOut, changed, sinceFork);
   }
 
   Draft afterOwn(long seal) {
-    return new Draft(fromCurrent, follows, filled, seal, overrun, leftOut, changed, trail);
+    return new Draft(fromCurrent, follows, filled, seal, overrun, leftOut, changed, sinceFork);
   }
 
   Draft afterChange() {
-    return new Draft(fromCurrent, follows, filled, lastOwn, overrun, leftOut, true, trail);
+    return new Draft(fromCurrent, follows, filled, lastOwn, overrun, leftOut, true, sinceFork);
   }
 
   Draft afterUnfollowing() {
-    return new Draft(fromCurrent, false, filled, lastOwn, overrun, leftOut, changed, trail);
+    return new Draft(fromCurrent, false, filled, lastOwn, overrun, leftOut, changed, sinceFork);
   }
 
   Draft afterOverrun() {
-    return new Draft(fromCurrent, follows, filled, lastOwn, true, leftOut, changed, trail);
+    return new Draft(fromCurrent, follows, filled, lastOwn, true, leftOut, changed, sinceFork);
   }
 
-  Draft with(Trail newer) {
+  Draft with(ChangesSinceFork newer) {
     return new Draft(fromCurrent, follows, filled, lastOwn, overrun, leftOut, changed, newer);
   }
 }

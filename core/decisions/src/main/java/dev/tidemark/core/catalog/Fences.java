@@ -33,8 +33,8 @@ public final class Fences {
   }
 
   /** What to fence in order to stop one request with a key. No client's key has a line end. */
-  public static String ofPassage(String key, long passage) {
-    return key + "\n" + passage;
+  public static String ofRequest(String key, long requestId) {
+    return key + "\n" + requestId;
   }
 
   /** What to fence for a caller who has given a call up, whether or not it sent a token. */
@@ -56,7 +56,7 @@ public final class Fences {
         && firstGood(catalog, collection, ofRequestsWithoutToken(key)) > 0;
   }
 
-  /** The first revision that the fences of a key and of the token's passage let pass. */
+  /** The first revision that the fences of a key and of the token's request let pass. */
   static long firstGood(Catalog catalog, String collection, String key, WriteToken token) {
     long ofAll = catalog.revisions().lastBreak();
     if (catalog.revisions().of(ANY) <= token.revision()) {
@@ -64,7 +64,7 @@ public final class Fences {
     }
     return Math.max(
         Math.max(ofAll, firstGood(catalog, collection, key)),
-        firstGood(catalog, collection, ofPassage(key, token.passage())));
+        firstGood(catalog, collection, ofRequest(key, token.requestId())));
   }
 
   private static long firstGood(Catalog catalog, String collection, String key) {

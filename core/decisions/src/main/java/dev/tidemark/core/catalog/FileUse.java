@@ -68,14 +68,15 @@ public final class FileUse {
   }
 
   /**
-   * The objects in the store that current, waiting changes, checkpoints and a trail are made of.
+   * The objects in the store that current, waiting changes, checkpoints and a draft's changes since
+   * the fork are made of.
    */
   public static List<StoredObject> needed(CollectionState state) {
     Stream<StoredObject> ofPieces =
         Stream.of(
                 state.current().pieces().stream(),
                 state.checkpoints().stream().flatMap(kept -> kept.rows().pieces().stream()),
-                state.trail().stream().flatMap(Trail::pieces))
+                state.sinceFork().stream().flatMap(ChangesSinceFork::pieces))
             .flatMap(pieces -> pieces)
             .flatMap(piece -> piece.content().objects().stream());
     return Stream.concat(ofPieces, state.waiting().stream().flatMap(it -> it.objects().stream()))

@@ -4,13 +4,13 @@ package dev.tidemark.core.catalog;
  * What the catalog remembers of a call that took effect.
  *
  * @param key see {@link Receipts#key}
- * @param digest a write's {@link Predecessors#stamp}, or any other call's {@link Receipts#family}.
- *     Only its {@link #DIGEST_MASK} is kept.
+ * @param digest a write's {@link RecreatedCollections#stamp}, or any other call's {@link
+ *     Receipts#family}. Only its {@link #DIGEST_MASK} is kept.
  * @param change the change that the call saved, or what {@link CallRules} or {@link Fences} keep in
  *     its place
  */
 public record Receipt(long key, long digest, long change) {
-  /** Of a stamp, these are 32 bits for the body and 16 for the passage. */
+  /** Of a stamp, these are 32 bits for the body and 16 for the request's id. */
   static final long DIGEST_MASK = 0x00ff_ff00_ffff_ffffL;
 
   public Receipt {

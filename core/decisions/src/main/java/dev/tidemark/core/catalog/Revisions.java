@@ -125,7 +125,7 @@ public final class Revisions {
         epoch = jump.to().epoch() - Math.max(0, jump.epoch() - epoch);
       }
     }
-    return new WriteToken(epoch, token.revision(), token.passage(), token.lent());
+    return new WriteToken(epoch, token.revision(), token.requestId(), token.lent());
   }
 
   void forgetBefore(long oldestOpenEpoch) {

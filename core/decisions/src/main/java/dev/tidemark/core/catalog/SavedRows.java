@@ -41,15 +41,11 @@ public record SavedRows(
 
   /** Of a collection, or of a draft that has nothing left to convert. */
   public static SavedRows of(CollectionState state) {
-    return of(state, Catalog.FORMAT);
+    return of(state, unserved(state));
   }
 
-  /** Up to format 2 a cut had only the seals, and later records count on its segments' ids. */
-  static SavedRows of(CollectionState state, int format) {
-    List<Waiting> kept =
-        format < 3
-            ? state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList()
-            : unserved(state);
+  /** With only these of its waiting changes. */
+  static SavedRows of(CollectionState state, List<Waiting> kept) {
     Version all = Step.from(state.current(), 0, kept).version();
     List<TailEntry> tail = state.tail().all().after(all.tail().flushed());
     if (tail.isEmpty()) {

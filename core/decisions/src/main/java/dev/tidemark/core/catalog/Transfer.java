@@ -12,8 +12,8 @@ import java.util.Objects;
  * @param spec the definition that they were built for
  * @param shards for each segment, the shards for which its rows count
  * @param placedShards how many shards the placement had when it was saved
- * @param after of the seals that come from a trail: the collection's last seal before the writes
- *     that they carry
+ * @param after of the seals that were carried over to a draft: the collection's last seal before
+ *     the writes that they carry
  * @param withdrawable of an edition, as in {@link Withdrawal#keptByCutOf}
  */
 public record Transfer(

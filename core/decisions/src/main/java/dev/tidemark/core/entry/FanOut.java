@@ -185,7 +185,7 @@ final class FanOut<P> {
     }
     byNode.forEach(
         (node, views) -> {
-          Peers.Peer peer = entry.peers().get(node);
+          PeerHealth.Peer peer = entry.peers().get(node);
           peer.asked(nowMs);
           peer.outstanding.incrementAndGet();
           asks.add(new ShardRequest<>(search, peer, views, at.served.length(), at.lease, nowMs));

@@ -14,7 +14,7 @@ package dev.tidemark.core.entry;
  */
 public record Patience(long promptMs, long busyMs) {
   /** Whether to hedge a call to {@code peer}, which is avoided from now on if it is silent. */
-  public boolean isOver(Peers.Peer peer, long sentAtMs, long nowMs) {
+  public boolean isOver(PeerHealth.Peer peer, long sentAtMs, long nowMs) {
     long waitedMs = nowMs - sentAtMs;
     if (waitedMs >= promptMs && peer.silentFor(promptMs, nowMs)) {
       peer.suspect(nowMs);
@@ -24,7 +24,7 @@ public record Patience(long promptMs, long busyMs) {
   }
 
   /** Notes an answer of {@code peer}, which has {@code backlog} calls waiting. */
-  public void answered(Peers.Peer peer, int backlog, long sentAtMs, long nowMs) {
+  public void answered(PeerHealth.Peer peer, int backlog, long sentAtMs, long nowMs) {
     if (nowMs - sentAtMs <= promptMs) {
       peer.heard(backlog, nowMs);
     }

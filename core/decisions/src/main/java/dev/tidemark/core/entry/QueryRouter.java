@@ -40,7 +40,7 @@ public final class QueryRouter {
   final Confirmations confirmations;
   final Shares runningRoom = new Shares(MAX_SEARCHES);
   final Shares waitingRoom = new Shares(MAX_WAITING);
-  private final Peers peers = new Peers();
+  private final PeerHealth peers = new PeerHealth();
   private final Map<String, RoutePins> gates = new ConcurrentHashMap<>();
   private final Set<Search<?>> running = Collections.synchronizedSet(new LinkedHashSet<>());
   private final AtomicInteger started = new AtomicInteger();
@@ -109,7 +109,7 @@ public final class QueryRouter {
     gates.remove(collection);
   }
 
-  public Peers peers() {
+  public PeerHealth peers() {
     return peers;
   }
 

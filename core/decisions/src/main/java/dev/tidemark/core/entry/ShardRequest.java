@@ -20,7 +20,7 @@ public final class ShardRequest<P> {
   }
 
   private final Search<P> search;
-  final Peers.Peer peer;
+  final PeerHealth.Peer peer;
   private final List<SliceId> views;
   private final long length;
   private final Lease.@Nullable Id lease;
@@ -29,7 +29,7 @@ public final class ShardRequest<P> {
 
   ShardRequest(
       Search<P> search,
-      Peers.Peer peer,
+      PeerHealth.Peer peer,
       List<SliceId> views,
       long length,
       Lease.@Nullable Id lease,

@@ -8,11 +8,8 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +48,7 @@ final class Extensions<S> implements SliceOwner<S> {
   private final NavigableMap<Long, Wanted> wanted = new TreeMap<>();
 
   /** What each extension holds of the segments that the node has built, until it is disposed of. */
-  private final Map<PinnedSnapshot<S>, Claim> claims = new HashMap<>();
+  private final BuiltClaims claims;
 
   private @Nullable PinnedSnapshot<S> opening;
   private long retryAtMs = Long.MIN_VALUE;
@@ -74,6 +71,7 @@ final class Extensions<S> implements SliceOwner<S> {
   Extensions(LocalTail<S> tail, PinnedSnapshot<S> base) {
     this.tail = tail;
     this.base = base;
+    claims = new BuiltClaims(tail.ledger, tail.account, base);
     open = List.of(base);
     readable = base.reach;
   }
@@ -113,9 +111,7 @@ final class Extensions<S> implements SliceOwner<S> {
         && (!mayWait || tail.takeSpareTime())) {
       open(held, false, nowMs);
     } else if (unbuilt == 0 || mayWait) {
-      // One that is being built in spare time is reported with its rows, which status would else
-      // ask for.
-      readable = opening != null && opening.reach == held && !opening.awaited ? readable : held;
+      readable = held;
       caughtUpAtMs = follows ? nowMs : caughtUpAtMs;
     }
   }
@@ -181,22 +177,12 @@ final class Extensions<S> implements SliceOwner<S> {
     extension.base = below(length);
     extension.lender = open.size() > 1 ? open.getLast() : tail.longestLike(base);
     base.references.acquire();
-    claim(extension, extension.base.patched);
+    claims.add(extension, extension.base.patched);
     if (extension.lender != null && extension.lender != extension.base) {
-      claim(extension, extension.lender.patched);
+      claims.add(extension, extension.lender.patched);
     }
     opening = extension;
     tail.io.open(extension);
-  }
-
-  /** What the base has built, it holds itself. */
-  private void claim(PinnedSnapshot<S> extension, List<Piece> built) {
-    Claim claim = claims.computeIfAbsent(extension, _ -> new Claim(Purpose.CURRENT, () -> {}));
-    for (Piece piece : built) {
-      if (!base.patched.contains(piece)) {
-        tail.ledger.take(claim, base.spec, tail.account, piece.content().objects());
-      }
-    }
   }
 
   PinnedSnapshot<S> longest() {
@@ -211,18 +197,13 @@ final class Extensions<S> implements SliceOwner<S> {
   @Override
   public void built(PinnedSnapshot<S> extension, Piece piece) {
     tail.ledger.built(extension, tail.account, piece);
-    claim(extension, List.of(piece));
+    claims.add(extension, List.of(piece));
   }
 
   @Override
   public void opened(PinnedSnapshot<S> extension, Opened<S> opened, long nowMs) {
-    extension.opened = opened.slice();
-    extension.liveRows = opened.liveRows();
-    extension.ignored = opened.ignored();
-    extension.patched = opened.patched();
-    Claim whileOpening = Objects.requireNonNull(claims.remove(extension));
-    claim(extension, opened.patched());
-    tail.ledger.release(whileOpening);
+    extension.take(opened);
+    claims.replace(extension, opened.patched());
     endOpen(extension);
     if (extension.dropped) {
       dispose(extension);
@@ -323,7 +304,7 @@ final class Extensions<S> implements SliceOwner<S> {
     if (extension.opened != null) {
       tail.io.close(extension);
     }
-    tail.ledger.release(Objects.requireNonNull(claims.remove(extension)));
+    claims.release(extension);
     base.release();
   }
 

@@ -97,9 +97,8 @@ final class HeldEntries {
     runs.clear();
   }
 
-  /** Brings the charges up to date, and says whether all have found room. */
-  boolean charge() {
-    boolean all = true;
+  /** Brings the charges up to date, as far as there is room. */
+  void charge() {
     for (Run run : runs) {
       long more = run.entries.heapBytes() - run.charged;
       if (more < 0) {
@@ -108,11 +107,13 @@ final class HeldEntries {
       if (more <= 0 || ledger.tryHoldLines(more)) {
         run.charged += more;
         run.held = run.received;
-      } else {
-        all = false;
       }
     }
-    return all;
+  }
+
+  /** Whether some found no room when they were last charged. */
+  boolean awaitRoom() {
+    return runs.stream().anyMatch(run -> run.held < run.received);
   }
 
   /** The longest tail that it has for a slice. */

@@ -40,7 +40,7 @@ final class LocalCollection<S> {
   private @Nullable Version current;
   private @Nullable Version next;
 
-  private Map<Long, Claim> staged = new LinkedHashMap<>();
+  private Map<Long, ObjectClaim> staged = new LinkedHashMap<>();
   private DeadRowReporter waste = new DeadRowReporter();
 
   private boolean reportedTrouble;
@@ -105,7 +105,7 @@ final class LocalCollection<S> {
     }
     current = fresh;
 
-    var keptStaged = new LinkedHashMap<Long, Claim>();
+    var keptStaged = new LinkedHashMap<Long, ObjectClaim>();
     for (Assignment.Staged change : assignment.staged()) {
       keptStaged.computeIfAbsent(change.change(), _ -> stage(given, change));
     }
@@ -171,20 +171,20 @@ final class LocalCollection<S> {
     return delta.applyTo(a != null && a.number() == delta.base() ? a : b);
   }
 
-  private Claim stage(CollectionSpec of, Assignment.Staged change) {
-    Claim old = staged.get(change.change());
+  private ObjectClaim stage(CollectionSpec of, Assignment.Staged change) {
+    ObjectClaim old = staged.get(change.change());
     // A move can change which of a change's objects are this node's.
     if (old != null && old.objects.stream().map(r -> r.object).toList().equals(change.objects())) {
       return old;
     }
-    var claim = new Claim(Purpose.STAGED, this::reachedMilestone);
+    var claim = new ObjectClaim(Purpose.STAGED, this::reachedMilestone);
     ledger.take(claim, of, account, change.objects());
     milestone |= claim.missing == 0;
     return claim;
   }
 
-  private void keepStaged(Map<Long, Claim> kept) {
-    Map<Long, Claim> oldStaged = staged;
+  private void keepStaged(Map<Long, ObjectClaim> kept) {
+    Map<Long, ObjectClaim> oldStaged = staged;
     staged = kept;
     oldStaged.forEach(
         (change, claim) -> {

@@ -167,7 +167,7 @@ final class LocalTail<S> {
       more |= base.extensions().tick(nowMs) || base.extensions().readable() < served;
     }
     servedAtLastTick = served;
-    return more || !entries.charge();
+    return more || entries.awaitRoom();
   }
 
   /** Whether a ready slice is to be reported so. */

@@ -35,7 +35,7 @@ final class Pages {
     final Map<Long, List<Piece>> unread = new LinkedHashMap<>();
 
     /** Null while it waits for room. */
-    @Nullable Claim claim;
+    @Nullable ObjectClaim claim;
 
     List<Piece> claimed = List.of();
 
@@ -78,7 +78,7 @@ final class Pages {
       if (page.claim == null && nowMs < page.deadlineMs) {
         tryClaim(page);
       }
-      Claim claim = page.claim;
+      ObjectClaim claim = page.claim;
       if (claim != null && claim.missing == 0) {
         waiting.remove(page);
         page.claimed.forEach(piece -> page.unread.remove(piece.id()));
@@ -110,7 +110,7 @@ final class Pages {
       }
     }
     if (bytes <= room && (pieces.size() > page.common.size() || page.unread.isEmpty())) {
-      page.claim = new Claim(Purpose.PAGE, () -> {});
+      page.claim = new ObjectClaim(Purpose.PAGE, () -> {});
       page.claimed = pieces;
       ledger.take(page.claim, page.slice.spec(), account, Piece.objectsOf(pieces));
       ledger.startLoads();

@@ -163,6 +163,13 @@ public final class PinnedSnapshot<S> {
     return Objects.requireNonNull(extensions);
   }
 
+  void take(Opened<S> result) {
+    opened = result.slice();
+    liveRows = result.liveRows();
+    ignored = result.ignored();
+    patched = result.patched();
+  }
+
   public boolean isExtension() {
     return owner instanceof Extensions<S>;
   }

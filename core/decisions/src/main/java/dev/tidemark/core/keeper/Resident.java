@@ -55,7 +55,7 @@ final class Resident {
   final long serial;
 
   /** Its references. */
-  final List<Claim> claims = new ArrayList<>(2);
+  final List<ObjectClaim> claims = new ArrayList<>(2);
 
   /** Whether this node built it, from patches. */
   boolean patched;
@@ -89,7 +89,7 @@ final class Resident {
 
   Purpose strongestClaim() {
     Purpose strongest = Purpose.SUPERSEDED;
-    for (Claim claim : claims) {
+    for (ObjectClaim claim : claims) {
       strongest = claim.purpose.compareTo(strongest) < 0 ? claim.purpose : strongest;
     }
     return strongest;

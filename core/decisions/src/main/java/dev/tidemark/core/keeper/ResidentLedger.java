@@ -6,6 +6,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +60,7 @@ final class ResidentLedger {
   }
 
   /** Gives {@code claim} a reference to each object, and queues those that are not here. */
-  void take(Claim claim, CollectionSpec spec, Account account, List<StoredObject> objects) {
+  void take(ObjectClaim claim, CollectionSpec spec, Account account, List<StoredObject> objects) {
     claim.account = account;
     for (StoredObject object : objects) {
       Resident resident =
@@ -133,7 +134,7 @@ final class ResidentLedger {
     return bytes;
   }
 
-  void setPurpose(Claim claim, Purpose purpose) {
+  void setPurpose(ObjectClaim claim, Purpose purpose) {
     if (claim.purpose != purpose) {
       claim.purpose = purpose;
       claim.objects.forEach(resident -> move(resident, resident.state));
@@ -141,7 +142,7 @@ final class ResidentLedger {
   }
 
   /** Drops a claim's references, and lets go of each object that has no other. */
-  void release(Claim claim) {
+  void release(ObjectClaim claim) {
     for (Resident resident : claim.objects) {
       resident.claims.remove(claim);
       rebook(resident);
@@ -171,7 +172,7 @@ final class ResidentLedger {
     if (resident.claims.isEmpty()) {
       free(resident);
     }
-    for (Claim claim : resident.claims) {
+    for (ObjectClaim claim : resident.claims) {
       if (--claim.missing == 0) {
         claim.whenLoaded.run();
       }
@@ -365,12 +366,12 @@ final class ResidentLedger {
    * that a draft that has been published is not left owning the collection's objects.
    */
   private void rebook(Resident resident) {
-    List<Account> claimants =
-        resident.claims.stream()
-            .filter(claim -> claim.purpose != Purpose.PAGE)
-            .map(claim -> Objects.requireNonNull(claim.account))
-            .distinct()
-            .toList();
+    List<Account> claimants = new ArrayList<>(1);
+    for (ObjectClaim claim : resident.claims) {
+      if (claim.purpose != Purpose.PAGE && !claimants.contains(claim.account)) {
+        claimants.add(Objects.requireNonNull(claim.account));
+      }
+    }
     Account owner = resident.account;
     if (resident.load == null && !resident.claims.isEmpty()) {
       owner =

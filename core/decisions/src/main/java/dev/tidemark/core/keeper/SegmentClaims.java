@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and the difference. So a version touches the ledger only for the segments that it changes.
  */
 final class SegmentClaims {
-  private record Held(Segment segment, Claim claim) {}
+  private record Held(Segment segment, ObjectClaim claim) {}
 
   private final ResidentLedger ledger;
   private final Account account;
@@ -75,7 +75,7 @@ final class SegmentClaims {
 
   private int take(CollectionSpec spec, Segment segment, Purpose purpose) {
     int slot = taken.nextClearBit(0);
-    var claim = new Claim(purpose, () -> unloaded.clear(slot));
+    var claim = new ObjectClaim(purpose, () -> unloaded.clear(slot));
     ledger.take(claim, spec, account, segment.content().objects());
     if (slot == slots.size()) {
       slots.add(null);

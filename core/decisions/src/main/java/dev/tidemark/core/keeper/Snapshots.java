@@ -319,10 +319,7 @@ final class Snapshots<S> implements SliceOwner<S> {
 
   @Override
   public void opened(PinnedSnapshot<S> snapshot, Opened<S> opened, long nowMs) {
-    snapshot.opened = opened.slice();
-    snapshot.liveRows = opened.liveRows();
-    snapshot.ignored = opened.ignored();
-    snapshot.patched = opened.patched();
+    snapshot.take(opened);
     snapshot.patchedSegments = claims.claim(snapshot.spec, opened.patched(), snapshot.purpose);
     Replica<S> replica = endOpen(snapshot);
     if (replica != null) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The node's tails that need a look, and the time that it has for building lengths that nobody has
- * asked for. While that lasts each is built as it comes, and no search waits. Past it the tails
- * take turns, and one build covers many writes. See journal/tail-on-a-copy.md.
+ * asked for. While that lasts each is built as soon as it has been reported. Past it the tails take
+ * turns, and one build covers many writes. See journal/tail-on-a-copy.md.
  */
 final class TailWork {
   /** At about 200 microseconds each, this is a two-hundredth of a core. */
@@ -51,7 +51,7 @@ final class TailWork {
 
   /** Says whether a tail may build now. If not, it is woken in its turn. */
   boolean takeSpareTime(LocalTail<?> tail) {
-    if (hasSpareTime() && (unbuilt.isEmpty() || tail == inTurn)) {
+    if (tail == inTurn) {
       spentUntilMs =
           Math.max(spentUntilMs, nowMs - MOST_SAVED_BUILDS * MS_PER_BUILD) + MS_PER_BUILD;
       return true;
@@ -60,8 +60,9 @@ final class TailWork {
     return false;
   }
 
-  private boolean hasSpareTime() {
-    return spentUntilMs < nowMs;
+  /** Whether a tail waits for its turn, and there is time for one. */
+  boolean hasSpareWork() {
+    return !unbuilt.isEmpty() && spentUntilMs < nowMs;
   }
 
   void advance(long time) {
@@ -72,10 +73,12 @@ final class TailWork {
       toTick.stream().filter(tail -> tail.tick(nowMs)).forEach(due::add);
       toTick.clear();
     }
+    // A new length is reported first and built in a later call, beside its promotion's commit.
+    int waiting = unbuilt.size();
     while (!due.isEmpty()) {
       look(due.removeFirst());
     }
-    while (!unbuilt.isEmpty() && hasSpareTime()) {
+    for (; waiting > 0 && hasSpareWork(); waiting--) {
       inTurn = unbuilt.removeFirst();
       look(inTurn);
     }
@@ -90,7 +93,7 @@ final class TailWork {
 
   /** What the planner has yet to hear. It counts as told. */
   List<TailProgress> takeProgress() {
-    if (!mustReport || toReport.isEmpty()) {
+    if (!mustReport) {
       return List.of();
     }
     mustReport = false;

@@ -423,6 +423,9 @@ public final class ViewKeeper<S> {
           leader,
           new FromPeer.TailReport(conversation.session(), conversation.nextTailReport(), tails));
     }
+    if (tailWork.hasSpareWork()) {
+      io.post(() -> {});
+    }
   }
 
   private boolean hasNews() {

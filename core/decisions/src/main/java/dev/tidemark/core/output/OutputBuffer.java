@@ -1,8 +1,8 @@
 package dev.tidemark.core.output;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.ToPeer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ public final class OutputBuffer {
   /** The planner's only ways to act. None may call back into it. */
   public interface Io {
     /** Appends to the log. The shell calls {@link #committed} for each, in order, once accepted. */
-    void append(Batch batch);
+    void append(RecordBatch batch);
 
     /** Begins a round of heartbeats. The shell calls {@link #confirmed} for each, in order. */
     void confirm();
@@ -169,7 +169,8 @@ public final class OutputBuffer {
 
   private void append() {
     long position = committedPosition + inFlight.size();
-    var batch = new Batch(position, position == firstPosition ? Batch.ANY_TERM : term, records);
+    var batch =
+        new RecordBatch(position, position == firstPosition ? RecordBatch.ANY_TERM : term, records);
     records = new ArrayList<>();
     urgent = false;
     List<Runnable> waiting = take(said);

@@ -47,7 +47,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
           ErrorCode.CONFLICT, "these lines were checked for another definition");
     }
     Submissions.requireMatchedInEdition(state, call.write());
-    drafts.trails().checkingWrite(runtime);
+    drafts.carryOver().checkingWrite(runtime);
     HeldWrites.requireNoStalledSwitch(runtime);
     boolean onlyDeletes = true;
     boolean patches = false;
@@ -75,7 +75,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
       CollectionRuntime runtime, Call.Append call, TailEntry entry, boolean onlyDeletes) {
     requireRoomInLog(runtime, entry.heapBytes(), onlyDeletes);
     if (!onlyDeletes && runtime.gate().awaitsFlushes(entry)) {
-      runtime.jobs().flushes().wakeIfLarge();
+
       Submissions.refuse(
           runtime,
           "small writes reach the nodes of "
@@ -95,9 +95,9 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
     if (!LogRoom.has(planner.catalog(), draft.state(), entry.heapBytes())) {
       throw sealInstead();
     }
-    drafts.trails().writing(draft);
+    drafts.carryOver().writing(draft);
     record(draft, call, entry);
-    drafts.trails().refilter(draft, call.write());
+    drafts.carryOver().refilter(draft, call.write());
     draft.replicas().wakeAtNextTick();
     jobs.review(draft.jobs());
   }

@@ -59,6 +59,7 @@ final class Calls {
   private final Appends appends;
   private final TailReads reads;
   private final Wakes wakes;
+  private final WaitingAppends waiting = new WaitingAppends();
 
   Calls(
       PlannerState planner,
@@ -82,12 +83,26 @@ final class Calls {
     this.lifecycle = lifecycle;
     this.statuses = statuses;
     this.listings = listings;
-    this.submissions = new Submissions(planner, drafts.trails(), new Uploads());
+    this.submissions = new Submissions(planner, drafts.carryOver(), new WriteUploads());
     this.membership = membership;
     this.registrar = new Registrar(planner, membership);
   }
 
   <R> void handle(Call<R> call, Responder<R> responder) {
+    if (runtimes
+        .find(Call.collectionOf(call))
+        .filter(it -> waiting.holdsBack(it, call, () -> handleNow(call, responder)))
+        .isEmpty()) {
+      handleNow(call, responder);
+    }
+  }
+
+  /** Takes up the writes that need wait for room no longer. */
+  void advance() {
+    waiting.advance(planner.now());
+  }
+
+  private <R> void handleNow(Call<R> call, Responder<R> responder) {
     if (planner.output().heldCount() >= MAX_HELD) {
       responder.refuse(
           new TidemarkException(ErrorCode.OVERLOADED, "the coordinator's log is not keeping up"));
@@ -356,7 +371,7 @@ final class Calls {
   }
 
   private CollectionRuntime toRedefine(String collection) {
-    return drafts.trails().redefining(runtimes.get(collection));
+    return drafts.carryOver().redefining(runtimes.get(collection));
   }
 
   private Object answer(Call<?> call) {

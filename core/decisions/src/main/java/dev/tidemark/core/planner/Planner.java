@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.draft.Drafts;
+import dev.tidemark.core.planner.jobs.CrampedTails;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
@@ -65,6 +66,8 @@ public final class Planner {
   private final Sessions sessions;
   private final Allocator allocator;
   private final Jobs jobs;
+  private final Ledgers ledgers;
+  private final CrampedTails crampedTails;
   private final Statuses statuses;
   private final Listings listings;
   private final Lifecycle lifecycle;
@@ -96,12 +99,13 @@ public final class Planner {
     state.record(new CatalogRecord.VersionsSkipped());
     Breaks.age(catalog).ifPresent(state::record);
     Upgrades.begin(state, committed.position() == 0);
-    var ledgers = new Ledgers(state);
+    ledgers = new Ledgers(state);
     var workers = new Workers(state);
     runtimes = new Runtimes(state, ledgers, workers);
     sessions = new Sessions(state, runtimes, workers, io::send);
     allocator = new Allocator(state, runtimes, ledgers, new Adviser(io));
     jobs = new Jobs(state, workers, new Adviser(io));
+    crampedTails = new CrampedTails(jobs, collection -> runtimes.get(collection.name()).jobs());
     statuses = new Statuses(state, ledgers, allocator, sessions, workers, jobs);
     listings = new Listings(state, runtimes, statuses, io);
     wakes = new Wakes(state, runtimes, ledgers);
@@ -147,9 +151,7 @@ public final class Planner {
       case FromPeer.Hello hello -> sessions.hello(hello);
       case FromPeer.Report report -> {
         sessions.report(peer, report);
-        if (report.heat() != null) {
-          wakes.searched(report.heat().keySet());
-        }
+        wakes.reported(report);
       }
       case FromPeer.TailReport report -> tails.report(peer, report);
       case FromPeer.WorkerBeat beat -> jobs.beat(peer, beat);
@@ -195,6 +197,7 @@ public final class Planner {
     state.pass(Math.clamp(nowMs - shellTime, 0, MAX_STRIDE_MS));
     shellTime = nowMs;
     advanced.clear();
+    calls.advance();
     drafts.advance();
     state.agenda().turn(state.now(), behind);
     advanceCollections();
@@ -274,6 +277,7 @@ public final class Planner {
     runtimes.tick();
     wakes.tick();
     jobs.tick();
+    state.nodes().forEach(node -> crampedTails.relieve(ledgers.of(node)));
 
     allocator.tick();
     if (hasPassed(INVITE_MS)) {

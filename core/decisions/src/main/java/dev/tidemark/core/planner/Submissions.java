@@ -7,8 +7,8 @@ import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.draft.HeldWrites;
-import dev.tidemark.core.planner.draft.Trails;
 import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Saves changes exactly once, if there is room for them and their writers need not wait. */
-record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
+record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploads) {
   private static final int MAX_WAITING = 3 * PushBack.MAX_WAITING_SEALS;
 
   Call.Saved submit(CollectionRuntime runtime, Call.Submit call) {
@@ -49,7 +49,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
       return earlier.get();
     }
     call.writes().forEach(write -> requireMatchedInEdition(state, write));
-    trails.checking(runtime, call);
+    carryOver.checking(runtime, call);
     List<Waiting> superseded =
         call.external() ? runtime.losses().supersededBy(call.change()) : List.of();
     ChangeRules.check(
@@ -82,12 +82,12 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
     }
     superseded.forEach(runtime.losses()::discard);
     if (call.change() instanceof Change.Seal seal) {
-      saved = saved.with(trails.sealing(runtime, seal));
+      saved = saved.with(carryOver.sealing(runtime, seal));
     } else if (call.change() instanceof Change.Withdraw(long seal)) {
-      trails.withdrawing(runtime, seal);
+      carryOver.withdrawing(runtime, seal);
     }
     runtime.save(saved);
-    trails.saved(runtime, state, call, saved.sources());
+    carryOver.saved(runtime, state, call, saved.sources());
     runtime.saved(call.change());
     if (!call.writes().isEmpty()) {
       runtime.dropGuard().written();

@@ -57,7 +57,7 @@ public sealed interface Job {
   /**
    * Keeps the newest row or delete of each id of waiting seals, and submits a {@link Change.Fold}.
    *
-   * @param deletes the seals among them that are deletes by filter on a draft's trail
+   * @param deletes the seals among them that are deletes by filter since a draft's fork
    * @param earlier has the collection's writes through seal {@code after}, which say what those did
    */
   record Fold(
@@ -232,7 +232,7 @@ public sealed interface Job {
   }
 
   /**
-   * What a {@link Convert} makes of inputs from a draft's trail.
+   * What a {@link Convert} makes of inputs from a draft's changes since the fork.
    *
    * @param number the seal number that every row of its outputs gets
    * @param after the collection's last seal before the writes that are carried

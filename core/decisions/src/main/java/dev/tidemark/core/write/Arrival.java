@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a client's call that changes something came to this node. Times are those of {@link
- * Hindsight.Clock}.
+ * DelayedTokenSource.Clock}.
  *
  * @param id of this request, and of no other with its key. It is not 0.
  * @param key the same for all attempts of the call
@@ -79,7 +79,7 @@ public record Arrival(
   }
 
   /**
-   * Passes the call on to a cell: see {@link Passage}.
+   * Passes the call on to a cell: see {@link ForwardedWrite}.
    *
    * @param known what this node has heard of that cell
    * @param attempt may make several copies, all with the one token
@@ -87,12 +87,12 @@ public record Arrival(
    * @param stop does the same for a request that nobody waits for any more
    */
   public <R> void send(
-      Hindsight known,
+      DelayedTokenSource known,
       BiConsumer<WriteToken, Outcome<R>> attempt,
       BiConsumer<String, Outcome<Call.Fenced>> fence,
       Consumer<String> stop,
       Outcome<R> outcome) {
-    new Passage<>(this, known, attempt, fence, stop, outcome)
+    new ForwardedWrite<>(this, known, attempt, fence, stop, outcome)
         .send(token != null ? token : known.stamp(this));
   }
 }

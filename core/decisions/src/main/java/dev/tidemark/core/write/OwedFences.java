@@ -42,7 +42,7 @@ public final class OwedFences {
     boolean ended;
   }
 
-  private final Hindsight.Clock clock;
+  private final DelayedTokenSource.Clock clock;
 
   /** By collection, oldest first. A call waits for no fence that came after it, so none starves. */
   private final Map<String, Deque<Sent>> underWay = new HashMap<>();
@@ -59,7 +59,7 @@ public final class OwedFences {
   private final Map<String, Integer> counts = new HashMap<>();
   private @Nullable TidemarkException lastFailure;
 
-  public OwedFences(Hindsight.Clock clock) {
+  public OwedFences(DelayedTokenSource.Clock clock) {
     this.clock = clock;
   }
 

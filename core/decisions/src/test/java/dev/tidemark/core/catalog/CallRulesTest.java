@@ -116,7 +116,7 @@ class CallRulesTest {
   void aWriteThatAPredecessorSavedIsRenewedOnlyByWhoeverKnowsThatItIsNoRepeat() {
     carryOut(guard(CREATE));
     WriteToken before = catalog.token();
-    save(before.inPassage(1));
+    save(before.forRequest(1));
     for (int again = 0; again < 3; again++) {
       carryOut(guard(DROP));
       carryOut(guard(CREATE));
@@ -124,13 +124,13 @@ class CallRulesTest {
         catalog = Breaks.forced(catalog.image(), Restore.base(1_800_000_000_000L));
       }
 
-      assertRefused(() -> write(before.inPassage(1)), ErrorCode.UNAVAILABLE);
+      assertRefused(() -> write(before.forRequest(1)), ErrorCode.UNAVAILABLE);
       assertRefused(() -> write(before.lentTo(1)), ErrorCode.UNAVAILABLE);
-      assertThat(write(assertRefused(() -> write(before.inPassage(2)), ErrorCode.EXPIRED_TOKEN)))
+      assertThat(write(assertRefused(() -> write(before.forRequest(2)), ErrorCode.EXPIRED_TOKEN)))
           .isEmpty();
       ErrorCode renewable = again == 2 ? ErrorCode.FENCED : ErrorCode.STALE_TOKEN;
       assertRefused(() -> write(before.lentTo(2)), renewable);
-      var anotherBody = new Call.Write("k", 8, before.inPassage(2));
+      var anotherBody = new Call.Write("k", 8, before.forRequest(2));
       assertRefused(() -> CallRules.earlier(catalog, shop(), anotherBody), renewable);
     }
     for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
@@ -153,9 +153,9 @@ class CallRulesTest {
   @Test
   void aRepeatThroughAnotherNodeIsTheSameWrite() {
     carryOut(guard(CREATE));
-    save(catalog.token().inPassage(-1));
+    save(catalog.token().forRequest(-1));
 
-    assertThat(write(catalog.token().inPassage(2))).contains(new Call.Saved(1, true));
+    assertThat(write(catalog.token().forRequest(2))).contains(new Call.Saved(1, true));
   }
 
   @Test
@@ -168,7 +168,7 @@ class CallRulesTest {
         .forEach(catalog::replay);
 
     assertRefused(() -> write(catalog.token().lentTo(1)), ErrorCode.CONFLICT);
-    assertThat(write(catalog.token().inPassage(1))).isEmpty();
+    assertThat(write(catalog.token().forRequest(1))).isEmpty();
   }
 
   @Test
@@ -192,11 +192,11 @@ class CallRulesTest {
     carryOut(guard(CREATE));
     WriteToken before = catalog.token();
 
-    Fences.records(catalog, new Call.Fence("shop", List.of(Fences.ofPassage("k", 1))))
+    Fences.records(catalog, new Call.Fence("shop", List.of(Fences.ofRequest("k", 1))))
         .forEach(catalog::replay);
 
-    assertRefused(() -> write(before.inPassage(1)), ErrorCode.FENCED);
-    assertThat(write(before.inPassage(2))).isEmpty();
+    assertRefused(() -> write(before.forRequest(1)), ErrorCode.FENCED);
+    assertThat(write(before.forRequest(2))).isEmpty();
   }
 
   @Test

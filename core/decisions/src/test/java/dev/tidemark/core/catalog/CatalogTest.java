@@ -34,8 +34,10 @@ class CatalogTest {
 
   @Test
   void aDeposedPlannersBatchIsIgnored() {
-    assertThat(catalog.apply(new Batch(0, List.of(new CatalogRecord.TermStarted())))).isTrue();
-    assertThat(catalog.apply(new Batch(0, List.of(new CatalogRecord.Dropped("shop"))))).isFalse();
+    assertThat(catalog.apply(new RecordBatch(0, List.of(new CatalogRecord.TermStarted()))))
+        .isTrue();
+    assertThat(catalog.apply(new RecordBatch(0, List.of(new CatalogRecord.Dropped("shop")))))
+        .isFalse();
     assertThat(catalog.collection("shop")).isPresent();
   }
 

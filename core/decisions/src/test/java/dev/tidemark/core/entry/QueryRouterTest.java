@@ -338,7 +338,7 @@ class QueryRouterTest implements QueryRouter.Io {
     assertThat(client.finish()).isEqualTo("v1 [0, 1]");
 
     assertThat(asksOf20Searches(silent.node())).isEmpty();
-    pass(Peers.PROBE_MS);
+    pass(PeerHealth.PROBE_MS);
     List<ShardRequest<String>> probes = asksOf20Searches(silent.node());
     assertThat(probes).hasSize(1);
     reply(probes.getFirst());
@@ -349,7 +349,7 @@ class QueryRouterTest implements QueryRouter.Io {
   void aSlowNodeIsHedgedOnlyIfNoBacklogExplainsIt() {
     offer(1, List.of(copy("n2", "0-1"), copy("n3", "0-1")));
     Client client = search(1L);
-    Peers.Peer slow = entry.peers().get(client.asks.remove().node());
+    PeerHealth.Peer slow = entry.peers().get(client.asks.remove().node());
     for (long waited = 0; waited < 2 * FanOut.HEDGE_BUSY_MS; waited += QueryRouter.TICK_MS) {
       slow.heard(100, nowMs);
       pass(QueryRouter.TICK_MS);

@@ -3,6 +3,7 @@ package dev.tidemark.core.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.Timing;
@@ -21,10 +22,11 @@ import org.junit.jupiter.api.Test;
 
 /** A copy has been sent entry 2, and has not been told that it is in service. */
 class LocalTailTest {
+  private static final long BUDGET = 1 << 30;
   private static final Version BASE = Script.version(1, "a");
   private static final Served LONGER = new Served(1, 2, 2, 2);
 
-  private final Script node = new Script(1 << 30);
+  private final Script node = new Script(BUDGET);
 
   @BeforeEach
   void receiveAnEntry() {
@@ -41,6 +43,22 @@ class LocalTailTest {
             List.of(
                 new TailNews.Begin("shop", 1, Script.BOTH),
                 new TailNews.Entries("shop", 0, 2, List.of(entry), false))));
+    node.settle();
+  }
+
+  @Test
+  void itReportsALengthBeforeItBuildsItInSpareTime() {
+    node.opened();
+    node.decided();
+
+    receiveEntryFour();
+
+    assertThat(reportedReadable()).isEqualTo(4);
+    assertThat(node.decided()).isEmpty();
+
+    node.settle();
+
+    assertThat(node.decided()).isEqualTo("open 1");
   }
 
   @Test
@@ -85,8 +103,37 @@ class LocalTailTest {
     node.spec = node.spec.withField(Field.of("price", FieldType.LONG), null);
     node.assign(current, Script.version(3, "a").naming(node.spec.definition()));
     node.decided();
-    var entry = new TailEntry(4, 0, 0, 0, List.of(new ShardLines(0, new byte[10], 1, 0, 0, 0)));
 
+    receiveEntryFour();
+
+    assertThat(node.decided()).isEmpty();
+  }
+
+  @Test
+  void itReportsAnEntryThatHadToWaitForRoom() {
+    node.opened();
+    node.pass(Timing.LAG_MS);
+    long room = BUDGET - node.keeper.memory().residentBytes();
+    assertThat(node.keeper.tryCharge(room)).isTrue();
+    receiveEntryFour();
+    node.pass(Timing.LAG_MS);
+    assertThat(reportedReadable()).isEqualTo(2);
+
+    node.decided();
+    node.keeper.refund(room);
+    node.pass(Timing.LAG_MS);
+
+    assertThat(node.decided()).isEqualTo("open 1");
+    node.opened();
+    assertThat(reportedReadable()).isEqualTo(4);
+  }
+
+  private long reportedReadable() {
+    return node.sent(FromPeer.TailReport.class).getLast().tails().getLast().readable();
+  }
+
+  private void receiveEntryFour() {
+    var entry = new TailEntry(4, 0, 0, 0, List.of(new ShardLines(0, new byte[10], 1, 0, 0, 0)));
     node.receive(
         new ToPeer.Command(
             node.session,
@@ -96,8 +143,6 @@ class LocalTailTest {
             List.of(),
             null,
             List.of(new TailNews.Entries("shop", 2, 4, List.of(entry), false))));
-
-    assertThat(node.decided()).isEmpty();
   }
 
   private void assign(Version current, Served served) {

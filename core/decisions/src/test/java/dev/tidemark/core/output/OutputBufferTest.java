@@ -2,9 +2,9 @@ package dev.tidemark.core.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.ToPeer;
 import java.util.ArrayList;
@@ -17,12 +17,12 @@ class OutputBufferTest implements OutputBuffer.Io {
   private static final ToPeer MESSAGE = new ToPeer.Open(new Session(1, 1), 1);
 
   private final List<String> seen = new ArrayList<>();
-  private final List<Batch> batches = new ArrayList<>();
+  private final List<RecordBatch> batches = new ArrayList<>();
   private final Catalog catalog = new Catalog();
   private final OutputBuffer output = new OutputBuffer(this, catalog);
 
   @Override
-  public void append(Batch batch) {
+  public void append(RecordBatch batch) {
     batches.add(batch);
     seen.add("append " + batch.records().size() + " at " + batch.position());
   }
@@ -119,7 +119,8 @@ class OutputBufferTest implements OutputBuffer.Io {
     started();
     record(RECORD);
     record(RECORD);
-    assertThat(catalog.apply(new Batch(1, List.of(new CatalogRecord.TermStarted())))).isTrue();
+    assertThat(catalog.apply(new RecordBatch(1, List.of(new CatalogRecord.TermStarted()))))
+        .isTrue();
     assertThat(batches).hasSize(2).noneMatch(catalog::apply);
   }
 

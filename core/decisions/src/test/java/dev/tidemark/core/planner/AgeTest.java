@@ -2,12 +2,12 @@ package dev.tidemark.core.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Receipts;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.UsageTotals;
 import dev.tidemark.core.planner.state.Adviser;
@@ -63,7 +63,7 @@ class AgeTest implements Planner.Io {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(RecordBatch batch) {
     members.forEach(member -> assertThat(member.apply(batch)).isTrue());
   }
 

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.LogRoom;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Tail;
-import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
@@ -114,7 +114,7 @@ class AppendsTest {
     long last = rig.call(append(split, new ShardLines(1, new byte[100], 1, 0, 0, 0))).change();
     var cheap =
         new CatalogRecord.TailMeasured("split", new Tail.Measure(ShardSet.of(1), last, 0.25));
-    rig.log.apply(new Batch(rig.log.position(), Batch.ANY_TERM, List.of(cheap)));
+    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(cheap)));
 
     var next = new Rig(rig.log);
     next.addNodes(1, 32 * Rig.MB);
@@ -134,18 +134,18 @@ class AppendsTest {
   }
 
   @Test
-  void aTrailTakesManyWritesAsOneEntryBeforeAnyOtherChange() {
+  void aDraftNotesManyWritesAsOneEntryBeforeAnyOtherChange() {
     rig.call(
         new Call.Guarded<>(
             new Call.CreateDraft("shop", "shop/next", null, false, false),
             "draft",
             rig.log.token()));
     IntStream.range(0, 100).forEach(_ -> rig.call(append(spec(), row(100))));
-    assertThat(rig.state("shop/next").trail().orElseThrow().entries()).isEmpty();
+    assertThat(rig.state("shop/next").sinceFork().orElseThrow().entries()).isEmpty();
 
     rig.write("shop", 1_000);
-    assertThat(rig.state("shop/next").trail().orElseThrow().entries())
-        .extracting(entry -> entry.segments().getFirst().origin(), Trail.Entry::through)
+    assertThat(rig.state("shop/next").sinceFork().orElseThrow().entries())
+        .extracting(entry -> entry.segments().getFirst().origin(), ChangesSinceFork.Entry::through)
         .containsExactly(tuple(Segment.Origin.LINES, 100L), tuple(Segment.Origin.SEAL, 101L));
   }
 

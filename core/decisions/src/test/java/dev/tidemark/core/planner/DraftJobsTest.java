@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The jobs that fill a draft of other shards, and that keep a draft's trail short. */
+/** The jobs that fill a draft of other shards, and that fold its changes since the fork. */
 class DraftJobsTest {
   private static final long KB = 1 << 10;
 
@@ -116,7 +116,7 @@ class DraftJobsTest {
   }
 
   @Test
-  void aTrailIsFoldedOnceItHasThirtyTwoSmallEntriesOfAnySizes() {
+  void changesAreFoldedOnceThereAreThirtyTwoSmallEntriesOfAnySizes() {
     start(1, MB, false);
     seal(30, 1, 200 * KB);
     seal(1, 1, KB);

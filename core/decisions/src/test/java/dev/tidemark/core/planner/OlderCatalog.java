@@ -2,9 +2,9 @@ package dev.tidemark.core.planner;
 
 import static dev.tidemark.core.planner.Rig.MB;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.FileName;
@@ -23,7 +23,7 @@ final class OlderCatalog {
   }
 
   void log(CatalogRecord... records) {
-    catalog.apply(new Batch(catalog.position(), List.of(records)), format);
+    catalog.apply(new RecordBatch(catalog.position(), List.of(records)), format);
   }
 
   /** Saves one line, which is an edit or not. */

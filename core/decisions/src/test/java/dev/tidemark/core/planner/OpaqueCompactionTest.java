@@ -155,7 +155,7 @@ class OpaqueCompactionTest {
       assertThat(shownBy(served(name))).isEqualTo(Map.of(1, 2, 4, 3));
       assertThat(served(name).getFirst().content().indexes()).containsExactly(marks);
     }
-    assertThat(rig.state(DRAFT).trail().orElseThrow().missed()).isNull();
+    assertThat(rig.state(DRAFT).sinceFork().orElseThrow().missed()).isNull();
   }
 
   @Test
@@ -164,7 +164,7 @@ class OpaqueCompactionTest {
     makeFollowingCopy();
     compact(DRAFT, served(DRAFT), Map.of(0, 1));
     submit(removing(1));
-    assertThat(rig.state(DRAFT).trail().orElseThrow().missed()).contains("seal that removes");
+    assertThat(rig.state(DRAFT).sinceFork().orElseThrow().missed()).contains("seal that removes");
   }
 
   @Test
@@ -225,7 +225,7 @@ class OpaqueCompactionTest {
     long first = submit(SHOP, replacing(SHOP, 1, Map.of(1, 2)));
     submit(DRAFT, replacing(DRAFT, saved(DRAFT).getLast().id(), Map.of(2, 3)));
     submit(new Change.Withdraw(first));
-    assertThat(rig.state(DRAFT).trail().orElseThrow().missed()).contains("withdrawal");
+    assertThat(rig.state(DRAFT).sinceFork().orElseThrow().missed()).contains("withdrawal");
   }
 
   @Test

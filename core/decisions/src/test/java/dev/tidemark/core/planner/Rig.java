@@ -3,9 +3,9 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
@@ -62,7 +62,7 @@ final class Rig implements Planner.Io {
   /** Stands for an answer's effort, and unlike time does not depend on the machine. */
   long mostAllocatedByAnAdviser;
 
-  private final Deque<Batch> appended = new ArrayDeque<>();
+  private final Deque<RecordBatch> appended = new ArrayDeque<>();
   private final SequencedSet<FakeNode> commanded = new LinkedHashSet<>();
   private final Deque<Adviser.Question> questions = new ArrayDeque<>();
   private int rounds;
@@ -275,7 +275,7 @@ final class Rig implements Planner.Io {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(RecordBatch batch) {
     appended.add(batch);
   }
 

@@ -3,13 +3,13 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.output.OutputBuffer;
-import dev.tidemark.core.planner.draft.Trails;
+import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -90,7 +90,7 @@ class SharedSealTest implements OutputBuffer.Io {
     catalog = planner.catalog();
     var runtimes = new Runtimes(planner, new Ledgers(planner), new Workers(planner));
     shop = runtimes.get("shop");
-    return new Submissions(planner, new Trails(planner, runtimes), new Uploads());
+    return new Submissions(planner, new CarryOver(planner, runtimes), new WriteUploads());
   }
 
   private Call.Saved submit(Call.Submit call) {
@@ -114,7 +114,7 @@ class SharedSealTest implements OutputBuffer.Io {
   }
 
   @Override
-  public void append(Batch batch) {}
+  public void append(RecordBatch batch) {}
 
   @Override
   public void confirm() {}

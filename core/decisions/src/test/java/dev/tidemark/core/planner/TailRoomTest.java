@@ -4,8 +4,8 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
@@ -64,7 +64,7 @@ class TailRoomTest {
   private void serveInTail(ShardLines lines) {
     long change = rig.call(append(rig.state("shop").spec(), lines)).change();
     var served = new CatalogRecord.TailPromoted("shop", change, null);
-    rig.log.apply(new Batch(rig.log.position(), Batch.ANY_TERM, List.of(served)));
+    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(served)));
     rig = new Rig(rig.log);
     rig.addNodes(1, 500 * MB);
     worker = new FakeWorker(rig);

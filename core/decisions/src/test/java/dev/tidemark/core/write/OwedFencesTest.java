@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class OwedFencesTest implements Hindsight.Clock {
+class OwedFencesTest implements DelayedTokenSource.Clock {
   private final OwedFences owed = new OwedFences(this);
   private final Deque<Runnable> timers = new ArrayDeque<>();
   private final Map<String, ErrorCode> refusals = new HashMap<>();

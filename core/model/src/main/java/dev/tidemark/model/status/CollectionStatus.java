@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param cell null for a cluster on its own
  * @param rows the exact count at current, or null while some shard has no copy that serves it
  * @param sources the saved position of each stream
+ * @param tailRows the rows, patches and deletes of small writes that are in no segment yet
  */
 public record CollectionStatus(
     String name,
@@ -50,7 +51,8 @@ public record CollectionStatus(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes,
     List<Problem> problems,
     long ignoredLines,
-    Residency residency) {
+    Residency residency,
+    long tailRows) {
 
   public CollectionStatus(
       String name,
@@ -73,7 +75,8 @@ public record CollectionStatus(
       List<CopyStatus> placement,
       List<String> entries,
       long ignoredLines,
-      Residency residency) {
+      Residency residency,
+      long tailRows) {
     this(
         name,
         id,
@@ -101,7 +104,8 @@ public record CollectionStatus(
         null,
         List.of(),
         ignoredLines,
-        residency);
+        residency,
+        tailRows);
   }
 
   /** What is left of a dropped collection: its name, and nothing in any other field. */
@@ -127,7 +131,8 @@ public record CollectionStatus(
         List.of(),
         List.of(),
         0,
-        Residency.MEMORY);
+        Residency.MEMORY,
+        0);
   }
 
   public CollectionStatus in(String home) {
@@ -185,7 +190,8 @@ public record CollectionStatus(
         quota,
         found,
         ignoredLines,
-        residency);
+        residency,
+        tailRows);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ArchiveStore;
+import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,9 +39,17 @@ public final class ArchiveReader {
   }
 
   private final ArchiveStore store;
+  private final List<ArchiveEnd> heard;
 
+  /** A reader that takes the archive's last file for its end. */
   public ArchiveReader(ArchiveStore store) {
+    this(store, List.of());
+  }
+
+  /** {@code heard} is from before this call, since a running cluster's archive goes on. */
+  public ArchiveReader(ArchiveStore store, List<ArchiveEnd> heard) {
     this.store = store;
+    this.heard = heard;
   }
 
   /** The clusters that have written to the archive. */
@@ -73,7 +82,7 @@ public final class ArchiveReader {
   public ArchivedState read(Wanted wanted) throws IOException {
     for (int attempt = 1; ; attempt++) {
       ArchiveIndex index = ArchiveIndex.read(store);
-      var reading = new Reading(ofOneCluster(index, wanted), wanted.atMs());
+      var reading = new Reading(ofOneCluster(index, wanted), wanted);
       Optional<ArchivedState> state = reading.run();
       String damage = reading.damage;
       if (damage == null) {
@@ -138,13 +147,15 @@ public final class ArchiveReader {
   private final class Reading {
     final ArchiveIndex index;
     private final long atMs;
+    private final boolean isOfNamedCluster;
 
     /** Why the state that was reached may be earlier than the one that is wanted. */
     @Nullable String damage;
 
-    Reading(ArchiveIndex index, long atMs) {
+    Reading(ArchiveIndex index, Wanted wanted) {
       this.index = index;
-      this.atMs = atMs;
+      this.atMs = wanted.atMs();
+      this.isOfNamedCluster = wanted.cluster() != 0;
     }
 
     Optional<ArchivedState> run() throws IOException {
@@ -184,6 +195,17 @@ public final class ArchiveReader {
                                 Instant.ofEpochMilli(replay.timeMs),
                                 Instant.ofEpochMilli(next.timeMs()))));
       }
+      boolean isConfirmed = replay.reachedTime || !later.snapshots().isEmpty();
+      if (!isConfirmed) {
+        Optional<ExpectedEnd> expected = expectedEnd(generation);
+        isConfirmed = expected.filter(end -> end.coversChangeAt(replay.timeMs)).isPresent();
+        if (damage == null) {
+          damage =
+              expected
+                  .flatMap(end -> end.shortfall(generation, replay.catalog.position(), atMs))
+                  .orElse(null);
+        }
+      }
       if (atMs == Wanted.LATEST.atMs()
           && !index.snapshots().getFirst().generation().sharesHistoryWith(generation)) {
         notes.add(
@@ -193,7 +215,15 @@ public final class ArchiveReader {
       if (damage != null) {
         notes.add("Later changes are lost, since " + damage + ".");
       }
-      return new ArchivedState(replay.catalog.image(), generation.cluster(), replay.timeMs, notes);
+      return new ArchivedState(
+          replay.catalog.image(), generation.cluster(), replay.timeMs, isConfirmed, notes);
+    }
+
+    /** A restored cluster's word counts too, as all its generations may be what is missing. */
+    private Optional<ExpectedEnd> expectedEnd(Generation last) throws IOException {
+      List<Long> others = isOfNamedCluster ? List.of() : store.marked();
+      return ExpectedEnd.among(
+          heard, cluster -> cluster == last.cluster() || others.contains(cluster));
     }
 
     /** An earlier history outlasts the first states of the next, and must not pass for those. */

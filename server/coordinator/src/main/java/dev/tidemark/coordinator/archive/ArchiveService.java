@@ -5,6 +5,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Problem;
+import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Reach;
@@ -36,12 +37,16 @@ public final class ArchiveService implements AutoCloseable {
   /** How long a sweep waits for the archive, before it leaves its files to the next sweep. */
   private static final long SWEEP_PATIENCE_MS = 5_000;
 
+  private final Archiver.Host host;
+  private final Reach reach;
   private final UnarchivedLog log;
   private final Archiver archiver;
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable String lastFailure;
 
   public ArchiveService(Archiver.Host host, Reach reach, UnarchivedLog log, Duration history) {
+    this.host = host;
+    this.reach = reach;
     this.log = log;
     archiver = new Archiver(host, new RelayedStore(reach), log, history, System::currentTimeMillis);
   }
@@ -60,6 +65,20 @@ public final class ArchiveService implements AutoCloseable {
                             .get()
                             .forEach(address -> wire.connection(address).send(PROGRESS, news)));
     var _ = Periodic.schedule(wire.eventLoop(), tell, 0, TELL_EVERY_MS, TimeUnit.MILLISECONDS);
+    var _ =
+        Periodic.schedule(wire.eventLoop(), this::tellEnd, 0, TELL_EVERY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void tellEnd() {
+    if (!log.hasAnythingToArchive() || host.leadingTerm() == 0) {
+      return;
+    }
+    long lagMs = log.lagMs(); // First, so that no lag is paired with an earlier file.
+    String lastKey = archiver.ownProgress().map(ArchiveProgress::lastKey).orElse(null);
+    var end = new ArchiveEnd(host.cluster(), lastKey, lagMs, System.currentTimeMillis());
+    for (Reach.Kind kind : Reach.Kind.values()) {
+      reach.connections(kind).forEach(peer -> peer.send(ArchiveEnd.TOPIC, end));
+    }
   }
 
   public Handlers addTo(Handlers handlers) {

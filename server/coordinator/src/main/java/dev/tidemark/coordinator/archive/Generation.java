@@ -46,6 +46,11 @@ record Generation(long number, long cluster, long historyMs) implements Comparab
     return String.format(Locale.ROOT, "%s.%018d", name(), position);
   }
 
+  /** Whether that file goes beyond this position, or is of a later generation. */
+  boolean isShortOf(String key, long position) {
+    return key.substring(key.indexOf('/') + 1).compareTo(at(position + 1)) >= 0;
+  }
+
   boolean sharesHistoryWith(Generation other) {
     return cluster == other.cluster && historyMs == other.historyMs;
   }

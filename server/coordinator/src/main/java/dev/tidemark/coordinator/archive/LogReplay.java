@@ -2,8 +2,8 @@ package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.coordinator.LogEntry;
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.store.ArchiveStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -64,7 +64,8 @@ final class LogReplay {
         reachedTime = true;
         return;
       }
-      if (!(Format.decode(entry.bytes(), LogEntry.class) instanceof LogEntry.Planned(Batch batch))
+      if (!(Format.decode(entry.bytes(), LogEntry.class)
+              instanceof LogEntry.Planned(RecordBatch batch))
           || !catalog.apply(batch, Format.of(entry.bytes()))) {
         return;
       }

@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.archive;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -67,7 +67,7 @@ public final class UnarchivedLog {
   }
 
   /** Takes a batch that {@code catalog} has just accepted. */
-  public synchronized void applied(Batch batch, byte[] encoded, Catalog catalog) {
+  public synchronized void applied(RecordBatch batch, byte[] encoded, Catalog catalog) {
     // Time passes in an idle cluster too, and that alone is not worth a write to the store.
     boolean isChange = false;
     boolean mayFollowALoss = false;

@@ -18,6 +18,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -42,28 +43,37 @@ public final class ArchiveRecovery {
   /** What was restored, and what else the operator should know, as sentences. */
   public record Result(Manifest manifest, List<String> notes) {}
 
+  /**
+   * The operator's word for what cannot be found out.
+   *
+   * @param stopped that old coordinators which are silent take no calls
+   * @param complete that this is the store in use, and that its archive has its last files
+   */
+  public record Assumed(boolean stopped, boolean complete) {}
+
   private final LiveCatalog catalog;
   private final ObjectStore store;
-  private final boolean assumeStopped;
+  private final Assumed assumed;
   private final LongSupplier unixTimeMs;
-  private final ArchiveReader reader;
 
-  /** {@code assumeStopped} is the operator's word that the old coordinators take no calls. */
   public ArchiveRecovery(
-      LiveCatalog catalog, ObjectStore store, boolean assumeStopped, LongSupplier unixTimeMs) {
+      LiveCatalog catalog, ObjectStore store, Assumed assumed, LongSupplier unixTimeMs) {
     this.catalog = catalog;
     this.store = store;
-    this.assumeStopped = assumeStopped;
+    this.assumed = assumed;
     this.unixTimeMs = unixTimeMs;
-    reader = new ArchiveReader(store.archive());
   }
 
   public Result restore(ArchiveReader.Wanted wanted) throws IOException {
     CatalogImage live = catalog.image();
     Coordinators own = catalog.coordinators();
+    boolean isInUse = isStoreInUse(new StoreId(own.group(), live.provenance().store()));
+    var reader = new ArchiveReader(store.archive(), catalog.archiveEnds());
     ArchivedState state = reader.read(wanted);
+    if (!(isInUse && state.isConfirmed()) && !assumed.complete()) {
+      throw unconfirmed(state, isInUse);
+    }
     var notes = new ArrayList<>(state.notes());
-    requireStoreInUse(new StoreId(own.group(), live.provenance().store()), notes);
     CatalogImage image = withFilesInStore(state.image(), wanted.upToDamage(), notes);
     long base =
         baseAbove(live, image, Math.max(Restore.base(state.timeMs()), reader.highestBase()));
@@ -71,11 +81,12 @@ public final class ArchiveRecovery {
     var manifest =
         new Manifest(
             image, state.timeMs(), state.cluster(), store.tenancy().addresses(state.cluster()));
-    var succession = new Succession(catalog, own.group(), store, assumeStopped);
+    var succession = new Succession(catalog, own.group(), store, assumed.stopped());
     List<Long> marked = store.tenancy().marked();
     Set<Long> old = replaced(state.cluster(), marked, own);
     succession.requireStopped(old);
-    var place = new FirstCellsPlace(catalog, own.group(), base, manifest, List.of(), assumeStopped);
+    var place =
+        new FirstCellsPlace(catalog, own.group(), base, manifest, List.of(), assumed.stopped());
     place.require(live);
 
     if (!CellDirectory.idOf(live).isFirst()) {
@@ -83,7 +94,7 @@ public final class ArchiveRecovery {
       catalog.restore(
           image.with(Provenance.ofRestore(manifest.id())),
           base,
-          new LiveCatalog.Source(manifest.coordinators(), assumeStopped, true));
+          new LiveCatalog.Source(manifest.coordinators(), assumed.stopped(), true));
     }
     takeStore(own, old, succession, image.provenance().store());
     // A cluster that was only assumed to be stopped could delete files until now.
@@ -96,7 +107,7 @@ public final class ArchiveRecovery {
     catalog.restore(
         placed.with(provenance),
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),
-        new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
+        new LiveCatalog.Source(manifest.coordinators(), assumed.stopped()));
     return new Result(manifest, notes);
   }
 
@@ -117,21 +128,39 @@ public final class ArchiveRecovery {
     return old;
   }
 
-  /** A copy of the store has an archive too, whose old state running nodes would follow. */
-  private void requireStoreInUse(StoreId id, List<String> notes) throws IOException {
+  /**
+   * A copy of the store has an archive too, whose old state running nodes would follow. This throws
+   * for a copy, and is false if nobody is there to tell. It waits for them to connect, and leaves
+   * no note in a place without an archive.
+   */
+  private boolean isStoreInUse(StoreId id) throws IOException {
+    if (new ArchiveReader(store.archive()).clusters().isEmpty()) {
+      return false;
+    }
     if (id.mark() != 0) {
       Recovery.requireOwn(catalog, store, id);
-      return;
+      return true;
     }
     try {
       if (!store.tenancy().probe(catalog::findsNotesOf)) {
         throw new IOException(
             "that is a copy of the store: the running nodes and workers use another place");
       }
-    } catch (TidemarkException e) {
-      notes.add(
-          "Nothing confirmed that this is the store that the nodes use: " + e.getMessage() + ".");
+      return true;
+    } catch (TidemarkException _) {
+      return false;
     }
+  }
+
+  private static TidemarkException unconfirmed(ArchivedState state, boolean isInUse) {
+    return new TidemarkException(
+        ErrorCode.CONFLICT,
+        "nothing confirms that this archive is complete, since %s. It gives the state of %s. If the store is no older copy, and that time is what you expect, add --assume-complete"
+            .formatted(
+                isInUse
+                    ? "no query node or worker has been running since its cluster wrote it"
+                    : "no query node or worker that reaches its store has answered",
+                Instant.ofEpochMilli(state.timeMs())));
   }
 
   private long baseAbove(CatalogImage live, CatalogImage archived, long used) {
@@ -210,10 +239,7 @@ public final class ArchiveRecovery {
   /** Without its mark, a cluster can neither delete a file nor begin a generation. */
   private void takeStore(Coordinators own, Set<Long> old, Succession succession, long archivedMark)
       throws IOException {
-    for (long cluster : old) {
-      store.tenancy().evict(cluster);
-    }
-    succession.requireStopped(old); // One that has started since the last look has not seen that.
+    succession.evictInPlace(old);
     store.tenancy().addAddresses(own.group(), own.addresses());
     store.inherit(new StoreId(own.group(), archivedMark), old);
   }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Compaction may delete an object before its turn comes. A newer image of the catalog is then
  * taken, and only the collections that are not whole yet are copied from it, so that a busy one
- * does not send the others round for ever. Their files are then under a {@link Hold}.
+ * does not send the others round for ever. Their files are then under a {@link FileHold}.
  *
  * <p>A key counts after a restore exactly if the backup has what its call did. The receipts are the
  * last image's, so none is missing. One for a write names a change, which the restored collection
@@ -120,7 +120,7 @@ public final class Backup {
       List<CollectionState> states = left.stream().flatMap(List::stream).toList();
       checkNoneIsLost(states, gone);
       List<StoredObject> wanted = missing(states);
-      try (var _ = pass == 0 ? null : new Hold(catalog, wanted)) {
+      try (var _ = pass == 0 ? null : new FileHold(catalog, wanted)) {
         gone = Set.copyOf(Transfers.run(wanted, this::fetch));
       }
       List<List<CollectionState>> whole =

@@ -7,7 +7,7 @@ import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.BucketVolume;
 import dev.tidemark.store.LostObjectException;
-import dev.tidemark.store.Transfer;
+import dev.tidemark.store.ObjectTransfer;
 import dev.tidemark.store.Volume;
 import java.io.Closeable;
 import java.io.IOException;
@@ -118,7 +118,7 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
 
   @Override
   public void download(StoredObject object, Path target) throws IOException {
-    Transfer transfer = Transfer.into(object, Files.write(target, new byte[0]));
+    ObjectTransfer transfer = ObjectTransfer.into(object, Files.write(target, new byte[0]));
     try {
       transfer.completeFrom(volume.sourceOf(key(object), object));
     } catch (LostObjectException _) {

@@ -43,7 +43,7 @@ public record CollectionRecovery(
   /** Returns the collection's new id, once the catalog has it. */
   public long restore(SavedCollection saved, String name) throws IOException {
     // A collection that is copied from this cluster's own archive may be compacted meanwhile.
-    try (var _ = source instanceof StoreSource ? new Hold(catalog, saved.objects()) : null) {
+    try (var _ = source instanceof StoreSource ? new FileHold(catalog, saved.objects()) : null) {
       return checkAndCopy(saved, name);
     }
   }

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.wire.ArchiveEnd;
 import java.util.List;
 import java.util.Optional;
 
@@ -46,6 +47,9 @@ public interface LiveCatalog {
 
   /** Whether its nodes and workers find notes of that group in their store. */
   boolean findsNotesOf(long group);
+
+  /** What the nodes and workers that reach it were last told of their archive. */
+  List<ArchiveEnd> archiveEnds();
 
   /** Makes the backup the catalog, as {@link Restore#into} describes, or throws. */
   void restore(CatalogImage backup, long base, Source source);

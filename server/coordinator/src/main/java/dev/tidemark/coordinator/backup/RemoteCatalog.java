@@ -14,6 +14,7 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
@@ -132,6 +133,11 @@ public final class RemoteCatalog implements LiveCatalog {
   @Override
   public boolean findsNotesOf(long group) {
     return patiently(() -> ask(leader(), FIND_NOTES, group));
+  }
+
+  @Override
+  public List<ArchiveEnd> archiveEnds() {
+    return patiently(() -> ask(leader(), ArchiveEnd.ASK, true)).ends();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.coordinator.cells.Eviction;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -35,38 +36,65 @@ record Succession(LiveCatalog catalog, long cluster, ObjectStore store, boolean 
     return tenants;
   }
 
-  /** Keeps them from coming back. One that has started since the last look has not seen that. */
+  /** Keeps them from coming back, if their workers have stopped too. */
   void evict(Set<Long> tenants) throws IOException {
     if (!tenants.isEmpty()) {
-      awaitRenewals();
+      awaitSignsOfLife();
       requireNoOtherClaim();
       requireStopped(tenants);
     }
+    leaveNotes(tenants);
+    store.removeOtherMarks(cluster);
+  }
+
+  /** Keeps their coordinators from coming back. Their nodes and workers may run on. */
+  void evictInPlace(Set<Long> tenants) throws IOException {
+    for (long tenant : tenants) {
+      if (!catalog.isStopped(coordinatorsOf(tenant))) {
+        awaitSignsOfLife();
+        requireStopped(tenants);
+        break;
+      }
+    }
+    leaveNotes(tenants);
+  }
+
+  /** One that has started or woken since the last look has not seen its note. */
+  private void leaveNotes(Set<Long> tenants) throws IOException {
     for (long tenant : tenants) {
       store.tenancy().evict(tenant);
     }
     requireStopped(tenants);
-    store.removeOtherMarks(cluster);
   }
 
   void requireStopped(Set<Long> tenants) throws IOException {
     for (long tenant : tenants) {
-      requireStopped(
-          new Coordinators(tenant, store.tenancy().addresses(tenant)),
-          "the cluster that had this store");
+      requireStopped(coordinatorsOf(tenant), "the cluster that had this store");
     }
+  }
+
+  private Coordinators coordinatorsOf(long tenant) throws IOException {
+    return new Coordinators(tenant, store.tenancy().addresses(tenant));
   }
 
   private void requireStopped(Coordinators old, String who) {
     if (!assumeStopped && !catalog.isStopped(old)) {
       throw new TidemarkException(ErrorCode.CONFLICT, old.whyNotReplaced(who));
     }
+    if (assumeStopped && catalog.answers(old)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "%s still answers among %s. Stop its coordinators first".formatted(who, old.addresses()));
+    }
   }
 
-  /** A worker that runs soon renews its cluster's claim. */
-  private static void awaitRenewals() throws InterruptedIOException {
+  /**
+   * A worker that runs soon renews its cluster's claim. A coordinator that is paused for this long
+   * looks for its note when it wakes, as {@link Eviction} says.
+   */
+  private static void awaitSignsOfLife() throws InterruptedIOException {
     try {
-      Thread.sleep(ObjectStore.CLAIM_PERIOD.multipliedBy(2));
+      Thread.sleep(Eviction.SILENCE);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();

@@ -44,11 +44,10 @@ public final class CellFence {
   /**
    * A stretch in which this member has neither slept nor changed office. Term 0 is a follower's.
    */
-  record Spell(long term, long wakings) {}
+  record AwakePeriod(long term, long wakings) {}
 
   private final LongSupplier term;
-  private final List<LongSupplier> clocks;
-  private final long[] lastMs;
+  private final SleepDetector sleep;
   private final Eviction eviction;
   private volatile @Nullable Cells cells;
   private volatile boolean retired;
@@ -59,7 +58,7 @@ public final class CellFence {
   /** Whether it was told that it is about to be replaced, so that no witness will do. */
   private boolean dismissed;
 
-  private @Nullable Spell cleared;
+  private @Nullable AwakePeriod cleared;
   private @Nullable TidemarkException refusal;
 
   /**
@@ -71,8 +70,7 @@ public final class CellFence {
   public CellFence(LongSupplier term, List<LongSupplier> clocks, Eviction eviction) {
     this.eviction = eviction;
     this.term = term;
-    this.clocks = clocks;
-    this.lastMs = clocks.stream().mapToLong(LongSupplier::getAsLong).toArray();
+    this.sleep = new SleepDetector(clocks, SLEEP_MS);
   }
 
   /** Takes in the catalog's list of cells. */
@@ -113,7 +111,7 @@ public final class CellFence {
       return null;
     }
     synchronized (this) {
-      if (spell().equals(cleared)) {
+      if (period().equals(cleared)) {
         return null;
       }
       if (refusal == null) {
@@ -181,26 +179,24 @@ public final class CellFence {
     return retired ? Optional.of(RETIRED) : Optional.empty();
   }
 
-  /** The present spell. To be called well within every {@link #SLEEP_MS}. */
-  synchronized Spell spell() {
-    for (int i = 0; i < lastMs.length; i++) {
-      long nowMs = clocks.get(i).getAsLong();
-      if (nowMs - lastMs[i] >= SLEEP_MS) {
-        wakings++;
-        witness = false;
-      }
-      lastMs[i] = nowMs;
+  /** The present period. To be called well within every {@link #SLEEP_MS}. */
+  synchronized AwakePeriod period() {
+    if (sleep.hasSlept()) {
+      wakings++;
+      witness = false;
     }
-    return new Spell(term.getAsLong(), wakings);
+    return new AwakePeriod(term.getAsLong(), wakings);
   }
 
   synchronized boolean isCleared() {
-    return spell().equals(cleared);
+    return period().equals(cleared);
   }
 
-  /** Another cell has answered a question of that spell. An earlier one's answer proves nothing. */
-  synchronized void recognised(Spell asked) {
-    if (asked.equals(spell())) {
+  /**
+   * Another cell has answered a question of that period. An earlier one's answer proves nothing.
+   */
+  synchronized void recognised(AwakePeriod asked) {
+    if (asked.equals(period())) {
       refusal = null;
       dismissed = false;
       hasUnseenSkip = false;
@@ -229,8 +225,8 @@ public final class CellFence {
   }
 
   /** No other cell has answered, or this member does not lead. It has asked its group instead. */
-  synchronized void heard(Spell asked, List<Testimony> others) {
-    if (!asked.equals(spell())) {
+  synchronized void heard(AwakePeriod asked, List<Testimony> others) {
+    if (!asked.equals(period())) {
       return;
     }
     if (asked.term() == 0) {
@@ -245,7 +241,7 @@ public final class CellFence {
   }
 
   synchronized Testimony testimony() {
-    var _ = spell();
+    var _ = period();
     if (refusal != null) {
       return Testimony.REFUSED;
     }

@@ -46,6 +46,10 @@ public final class CellHeartbeat implements AutoCloseable {
   private static final Method<Boolean, Boolean> AWAIT_BEAT =
       Method.of(26, Boolean.class, Boolean.class);
 
+  /** Takes any value. Answers {@link Eviction#isSure}. */
+  private static final Method<Boolean, Boolean> IS_SURE =
+      Method.of(63, Boolean.class, Boolean.class);
+
   private static final long TIMEOUT_MS = 1_000;
   private static final long JOIN_TIMEOUT_MS = 5_000;
 
@@ -72,7 +76,7 @@ public final class CellHeartbeat implements AutoCloseable {
 
   // Confined to the thread.
   private @Nullable FirstCell first;
-  private CellFence.@Nullable Spell lastSpell;
+  private CellFence.@Nullable AwakePeriod lastPeriod;
   private long dueMs;
   private String news = "";
 
@@ -92,12 +96,16 @@ public final class CellHeartbeat implements AutoCloseable {
     this.peers = peers;
     this.planner = planner;
     var _ =
-        Periodic.schedule(wire.linkLoop(), fence::spell, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+        Periodic.schedule(wire.linkLoop(), fence::period, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+    var _ =
+        Periodic.schedule(
+            wire.linkLoop(), eviction::wakings, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
     var _ = Periodic.schedule(thread, this::tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
   }
 
   public Handlers addTo(Handlers handlers) {
     return Vouching.addTo(handlers, roster::group, planner, fence)
+        .serve(IS_SURE, (_, _) -> CompletableFuture.completedFuture(eviction.isSure()))
         .serve(AWAIT_BEAT, (_, _) -> nextBeat.get().copy())
         .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()));
   }
@@ -110,6 +118,9 @@ public final class CellHeartbeat implements AutoCloseable {
   private void tick() {
     if (roster.group() != Roster.NO_GROUP) {
       eviction.tick(roster.group(), roster.members(), wire.nowMs());
+      for (Member member : roster.others()) {
+        eviction.askIfUnsure(() -> wire.call(member.address(), IS_SURE, true, TIMEOUT_MS));
+      }
     }
     if (fence.hasReplaced(roster.group())) {
       fence.retire();
@@ -125,26 +136,26 @@ public final class CellHeartbeat implements AutoCloseable {
     if (fence.isAlone() && joining == null) {
       return;
     }
-    CellFence.Spell spell = fence.spell();
-    leading = spell.term() > 0;
+    CellFence.AwakePeriod period = fence.period();
+    leading = period.term() > 0;
     boolean waiting =
-        spell.term() > 0 && !fence.isCleared() && fence.testimony() != CellFence.Testimony.REFUSED;
-    if (waiting || !spell.equals(lastSpell) || wire.nowMs() >= dueMs) {
-      lastSpell = spell;
+        period.term() > 0 && !fence.isCleared() && fence.testimony() != CellFence.Testimony.REFUSED;
+    if (waiting || !period.equals(lastPeriod) || wire.nowMs() >= dueMs) {
+      lastPeriod = period;
       CompletableFuture<Boolean> outcome = nextBeat.getAndSet(new CompletableFuture<>());
-      outcome.complete(beat(spell));
+      outcome.complete(beat(period));
       dueMs = wire.nowMs() + CellReport.PERIOD_MS - Timing.TICK_MS;
     }
   }
 
   /** Says whether another cell has recognised this one. */
-  private boolean beat(CellFence.Spell spell) {
+  private boolean beat(CellFence.AwakePeriod period) {
     try {
-      if (spell.term() == 0) {
+      if (period.term() == 0) {
         hangUp();
-        fence.heard(spell, askGroup());
+        fence.heard(period, askGroup());
         if (fence.isDismissed()) {
-          awaitLeadersBeat(spell);
+          awaitLeadersBeat(period);
         }
         return false;
       }
@@ -162,7 +173,7 @@ public final class CellHeartbeat implements AutoCloseable {
       } else {
         hearAnotherCell();
       }
-      fence.recognised(spell);
+      fence.recognised(period);
       log(null);
       return true;
     } catch (RuntimeException e) {
@@ -171,7 +182,7 @@ public final class CellHeartbeat implements AutoCloseable {
       if (failure.code() == ErrorCode.FORBIDDEN || failure.code() == ErrorCode.CONFLICT) {
         fence.refused(failure);
       } else if (!fence.isCleared()) {
-        fence.heard(spell, askGroup());
+        fence.heard(period, askGroup());
       }
       return false;
     }
@@ -181,14 +192,14 @@ public final class CellHeartbeat implements AutoCloseable {
    * A follower that was fenced has no line, and could not take over while the other cells are down.
    * A recognition that its leader asks for from now on holds for it too (FirstCellTest).
    */
-  private void awaitLeadersBeat(CellFence.Spell spell) {
+  private void awaitLeadersBeat(CellFence.AwakePeriod period) {
     for (Member member : roster.others()) {
       var _ =
           wire.call(member.address(), AWAIT_BEAT, true, JOIN_TIMEOUT_MS)
               .thenAccept(
                   recognised -> {
                     if (recognised) {
-                      fence.recognised(spell);
+                      fence.recognised(period);
                     }
                   });
     }

@@ -8,11 +8,14 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +27,18 @@ import org.slf4j.LoggerFactory;
  * <p>The restore leaves a note where a group that has restarted looks before it does anything. A
  * lone coordinator is made to look too, and one that runs looks every few seconds. A place without
  * the cluster's mark has none of its notes, so a look at one does not count (EvictionTest).
+ *
+ * <p>Coordinators that were paused, and taken for gone, would acknowledge writes between waking and
+ * their next look (AssumedStoppedTest). So one that has started or slept is <em>unsure</em>, and
+ * answers nothing until it has looked, or has heard from a member that is sure. Only a group that
+ * has slept as a whole thus needs the store.
  */
 public final class Eviction implements Witness {
+  /** A restore finds coordinators silent for this long before it takes them for gone. */
+  public static final Duration SILENCE = ObjectStore.CLAIM_PERIOD.multipliedBy(2);
+
+  static final long SLEEP_MS = SILENCE.minusSeconds(1).toMillis();
+
   private static final Logger LOG = LoggerFactory.getLogger(Eviction.class);
 
   private static final String EVICTED =
@@ -41,6 +54,12 @@ public final class Eviction implements Witness {
   private final Witness store;
   private final BooleanSupplier hasStore;
   private final BooleanSupplier mustLookFirst;
+  private final SleepDetector sleep;
+
+  // Guarded by this.
+  private long wakings;
+  private long sureAfterWakings = -1;
+
   private volatile boolean looked;
   private volatile boolean evicted;
   private volatile @Nullable String misplaced;
@@ -56,7 +75,12 @@ public final class Eviction implements Witness {
    * @param hasStore whether the cluster has marked one
    * @param mustLookFirst whether this is a lone coordinator that has restarted, and may have one
    */
-  public Eviction(Witness store, BooleanSupplier hasStore, BooleanSupplier mustLookFirst) {
+  public Eviction(
+      Witness store,
+      BooleanSupplier hasStore,
+      BooleanSupplier mustLookFirst,
+      List<LongSupplier> clocks) {
+    this.sleep = new SleepDetector(clocks, SLEEP_MS);
     this.store = store;
     this.hasStore = hasStore;
     this.mustLookFirst = mustLookFirst;
@@ -65,6 +89,7 @@ public final class Eviction implements Witness {
   /** The notes about replaced members. It fails for an evicted group, which thus never starts. */
   @Override
   public CompletableFuture<List<String>> exchange(long group, List<String> notes) {
+    long asked = wakings();
     boolean needsMark = hasStore.getAsBoolean();
     return store
         .exchange(group, notes)
@@ -75,6 +100,7 @@ public final class Eviction implements Witness {
                 throw noMark(group);
               }
               looked = true;
+              becomeSure(asked);
               return all.stream().filter(note -> !note.equals(Tenancy.MARKED)).toList();
             });
   }
@@ -96,19 +122,57 @@ public final class Eviction implements Witness {
    * listings, so once it has worked it is repeated only now and then.
    */
   void tick(long group, List<Member> members, long nowMs) {
+    long awake = wakings();
     boolean marked = hasStore.getAsBoolean(); // Asking saves the news.
-    if (evicted || !look.isDone() || (nowMs < dueMs && !isHeld())) {
+    if (!marked) {
+      becomeSure(awake);
+    }
+    if (evicted || !look.isDone() || (nowMs < dueMs && !isHeld() && isSure())) {
       return;
     }
     dueMs = nowMs + ObjectStore.CLAIM_PERIOD.toMillis();
     Recorded last = recorded;
-    if (last != null && last.stillHolds(members, nowMs)) {
+    if (isSure() && last != null && last.stillHolds(members, nowMs)) {
       look = store.exchange(group, List.of(Tenancy.IS_EVICTED)).thenAccept(this::requireNotEvicted);
     } else {
       look =
           consult(group, members)
               .thenRun(() -> recorded = marked ? new Recorded(members, nowMs) : null);
     }
+  }
+
+  /** While it is unsure, asks another member whether that one {@link #isSure}. */
+  void askIfUnsure(Supplier<CompletableFuture<Boolean>> member) {
+    long asked = wakings();
+    if (!evicted && !isSure()) {
+      var _ =
+          member
+              .get()
+              .thenAccept(
+                  sure -> {
+                    if (sure) {
+                      becomeSure(asked);
+                    }
+                  });
+    }
+  }
+
+  /** How often it has slept. To be called well within every {@link #SLEEP_MS}. */
+  synchronized long wakings() {
+    if (sleep.hasSlept()) {
+      wakings++;
+    }
+    return wakings;
+  }
+
+  /** Whether it has found, since it last slept, that the store is still its cluster's. */
+  synchronized boolean isSure() {
+    return !evicted && sureAfterWakings == wakings();
+  }
+
+  /** The answer to a question from before a sleep proves nothing. */
+  private synchronized void becomeSure(long askedAfterWakings) {
+    sureAfterWakings = Math.max(sureAfterWakings, askedAfterWakings);
   }
 
   private void requireNotEvicted(List<String> notes) {
@@ -146,10 +210,13 @@ public final class Eviction implements Witness {
     if (evicted) {
       return Optional.of(EVICTED);
     }
-    return isHeld()
-        ? Optional.of(
-            "the coordinator has restarted, and must first look in the store: "
-                + Objects.requireNonNullElse(misplaced, "no query node or worker has yet"))
-        : Optional.empty();
+    if (!isHeld() && (isSure() || !hasStore.getAsBoolean())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the coordinator has %s, and must first look in the store: %s"
+            .formatted(
+                isHeld() ? "restarted" : "been down",
+                Objects.requireNonNullElse(misplaced, "no query node or worker has yet")));
   }
 }

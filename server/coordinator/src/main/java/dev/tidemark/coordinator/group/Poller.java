@@ -32,7 +32,7 @@ public final class Poller {
   private final Roster roster;
   private final RejoinGuard gate;
   private final Network network;
-  private final Admission admission;
+  private final PollAdmission admission;
   private final Supplier<MemberStatus> own;
   private final Map<String, Integer> missedRounds = new HashMap<>();
   private volatile RollCall latest = new RollCall(List.of(), Map.of());
@@ -48,7 +48,7 @@ public final class Poller {
     this.roster = roster;
     this.gate = gate;
     this.network = network;
-    this.admission = new Admission(roster, witness, term);
+    this.admission = new PollAdmission(roster, witness, term);
     this.own = own;
   }
 
@@ -148,7 +148,7 @@ public final class Poller {
 
   /** Whether it is held only for want of a node or a worker, which may be waiting to be started. */
   public boolean awaitsWitness() {
-    return condition.endsWith(Admission.AWAITS_WITNESS);
+    return condition.endsWith(PollAdmission.AWAITS_WITNESS);
   }
 
   private void report(String obstacle) {

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * <ol>
  *   <li>{@link Held}, until one round of polls has heard from every other member that is not {@link
- *       Attendance absent}, and {@link Admission} lets it count. Whoever got its vote or its
+ *       Attendance absent}, and {@link PollAdmission} lets it count. Whoever got its vote or its
  *       confirmation is among them, so the highest term and log end are a floor under all that it
  *       may have forgotten.
  *   <li>{@link CatchingUp}, until its own log reaches the floor. It votes as if it did already.

@@ -121,7 +121,7 @@ final class Appender extends LogAppenderBase {
    * gate. That one may be the only witness against the leader ({@code DivergenceTest}).
    */
   private boolean mayBeAtItsGate() {
-    return machine.digests().latest() == Digests.NONE
+    return machine.digests().latest() == AppliedDigests.NONE
         && System.nanoTime() - startedNanos
             < TimeUnit.MILLISECONDS.toNanos(Transport.WRITE_TIMEOUT_MS);
   }

@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
  * Checks that this member has applied what the others have. The catalog cannot notice that itself,
  * since it rejects a batch of another history just as it does a deposed planner's.
  *
- * <p>Each member asks the others for their {@link Digests digest} at its own last entry, and judges
- * only itself. The leader counts for no more than any other.
+ * <p>Each member asks the others for their {@link AppliedDigests digest} at its own last entry, and
+ * judges only itself. The leader counts for no more than any other.
  *
  * <ul>
  *   <li>A majority agrees. Only then may a leader serve, which it must show anew in each term.
@@ -66,7 +66,7 @@ final class Auditor {
   }
 
   private final Subject subject;
-  private final Digests digests;
+  private final AppliedDigests digests;
   private final Roster roster;
   private final Network network;
   private final Semaphore news = new Semaphore(0);
@@ -77,7 +77,7 @@ final class Auditor {
   private volatile boolean agreed;
   private volatile Optional<String> dispute = Optional.empty();
 
-  Auditor(Subject subject, Digests digests, Roster roster, Network network) {
+  Auditor(Subject subject, AppliedDigests digests, Roster roster, Network network) {
     this.subject = subject;
     this.digests = digests;
     this.roster = roster;
@@ -113,7 +113,7 @@ final class Auditor {
   void round() throws IOException, InterruptedException {
     news.drainPermits();
     long term = subject.electedTerm();
-    if (digests.latest() != Digests.NONE && subject.takesPart()) {
+    if (digests.latest() != AppliedDigests.NONE && subject.takesPart()) {
       audit(term);
     } else if (term > 0 && beginning.isDone()) {
       beginning = subject.beginDigests();

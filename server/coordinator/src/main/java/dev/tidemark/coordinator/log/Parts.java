@@ -20,7 +20,7 @@ final class Parts {
 
   private static final ByteString NO_PARTS = ByteString.copyFrom(new byte[HEADER_BYTES]);
 
-  /** The group's own entry at which {@link Digests} begin: part 1 of none. */
+  /** The group's own entry at which {@link AppliedDigests} begin: part 1 of none. */
   static final ByteString BEGIN_DIGESTS =
       ByteString.copyFrom(ByteBuffer.allocate(HEADER_BYTES).putInt(0, 1));
 

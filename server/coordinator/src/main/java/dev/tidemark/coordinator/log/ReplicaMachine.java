@@ -31,7 +31,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 
-/** A {@link Replica} as the state machine that Ratis drives. */
+/** A {@link ReplicatedState} as the state machine that Ratis drives. */
 final class ReplicaMachine extends BaseStateMachine {
   static final Message ACCEPTED = Message.valueOf("accepted");
 
@@ -41,18 +41,18 @@ final class ReplicaMachine extends BaseStateMachine {
   /** What a snapshot has before the replica's state. Format 3 and earlier have no digest. */
   private record Preface(
       Set<String> absent, Set<String> returning, long digest, boolean inherited) {
-    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE, true);
+    static final Preface NONE = new Preface(Set.of(), Set.of(), AppliedDigests.NONE, true);
   }
 
-  private final Replica replica;
+  private final ReplicatedState replica;
   private final RatisFolder folder;
   private final AppliedMark mark;
-  private final Snapshots snapshots;
+  private final SnapshotStore snapshots;
   private final int snapshotEvery;
   private final Faults faults;
   private final ReplicatedLog.Listener listener;
   private final Parts parts = new Parts();
-  private final Digests digests = new Digests();
+  private final AppliedDigests digests = new AppliedDigests();
   private final AtomicLong installs = new AtomicLong();
   private long bytesSinceSnapshot;
   private volatile boolean paused;
@@ -62,7 +62,7 @@ final class ReplicaMachine extends BaseStateMachine {
   private volatile Attendance attendance = Attendance.EVERYONE;
 
   ReplicaMachine(
-      Replica replica,
+      ReplicatedState replica,
       RatisFolder folder,
       AppliedMark mark,
       Path snapshotDraft,
@@ -72,7 +72,7 @@ final class ReplicaMachine extends BaseStateMachine {
     this.replica = replica;
     this.folder = folder;
     this.mark = mark;
-    this.snapshots = new Snapshots(snapshotDraft);
+    this.snapshots = new SnapshotStore(snapshotDraft);
     this.snapshotEvery = snapshotEvery;
     this.faults = faults;
     this.listener = listener;
@@ -121,7 +121,7 @@ final class ReplicaMachine extends BaseStateMachine {
   }
 
   private boolean applyToReplica(byte[] entry) {
-    inherited = digests.latest() == Digests.NONE;
+    inherited = digests.latest() == AppliedDigests.NONE;
     return replica.apply(entry);
   }
 
@@ -139,7 +139,7 @@ final class ReplicaMachine extends BaseStateMachine {
     listener.leadershipChanged();
   }
 
-  Digests digests() {
+  AppliedDigests digests() {
     return digests;
   }
 
@@ -317,7 +317,7 @@ final class ReplicaMachine extends BaseStateMachine {
       replica.restore(in);
       attendance = new Attendance(stored.absent(), stored.returning());
       digests.restore(snapshot.getIndex(), stored.digest());
-      inherited = stored.inherited() || stored.digest() == Digests.NONE;
+      inherited = stored.inherited() || stored.digest() == AppliedDigests.NONE;
     } catch (IOException e) {
       throw new IOException("could not read the snapshot " + file + ": " + e.getMessage(), e);
     }
@@ -328,7 +328,7 @@ final class ReplicaMachine extends BaseStateMachine {
   }
 
   @Override
-  public Snapshots getStateMachineStorage() {
+  public SnapshotStore getStateMachineStorage() {
     return snapshots;
   }
 

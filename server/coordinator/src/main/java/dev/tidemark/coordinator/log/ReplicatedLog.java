@@ -87,7 +87,7 @@ public final class ReplicatedLog implements Closeable {
   private final ClientId client = ClientId.randomId();
   private final ReplicaMachine machine;
   private final AttendanceLog attendance;
-  private final Arrears arrears;
+  private final ApplyLag applyLag;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Receiver receiver;
@@ -120,7 +120,7 @@ public final class ReplicatedLog implements Closeable {
       Witness witness,
       Faults faults,
       int snapshotEvery,
-      Replica replica,
+      ReplicatedState replica,
       Listener listener)
       throws IOException {
     this.roster = roster;
@@ -135,7 +135,7 @@ public final class ReplicatedLog implements Closeable {
         new ReplicaMachine(
             replica, folder, mark, directory.snapshotDraft(), snapshotEvery, faults, news);
     attendance = new AttendanceLog(machine);
-    arrears = new Arrears(machine::appliedIndex, () -> NANOSECONDS.toMillis(System.nanoTime()));
+    applyLag = new ApplyLag(machine::appliedIndex, () -> NANOSECONDS.toMillis(System.nanoTime()));
     auditor = new Auditor(news, machine.digests(), roster, apart);
     transport =
         new Transport(roster, gate, apart, loop, attendance, syncs::isStuck, this::isBacked);
@@ -195,7 +195,7 @@ public final class ReplicatedLog implements Closeable {
   /** The index that this member, if it leads, now holds every member to. That includes itself. */
   long pace() {
     long index = electedTerm() > 0 ? machine.appliedIndex() : GroupRequest.Poll.NOT_LEADING;
-    arrears.heard(index);
+    applyLag.heard(index);
     return index;
   }
 
@@ -292,7 +292,7 @@ public final class ReplicatedLog implements Closeable {
 
   private byte[] answer(GroupRequest.Poll poll) throws IOException {
     if (poll.group() == roster.group()) {
-      arrears.heard(poll.applied());
+      applyLag.heard(poll.applied());
     }
     roster.merge(poll.group(), poll.roster());
     roster.forced(poll.group(), poll.forcedAtMs());
@@ -315,7 +315,7 @@ public final class ReplicatedLog implements Closeable {
         end,
         stage,
         leadingTerm() > 0,
-        arrears.isBehind(),
+        applyLag.isBehind(),
         blank,
         attendance.surelyAbsent(),
         roster.givenUp(),
@@ -345,7 +345,7 @@ public final class ReplicatedLog implements Closeable {
   public boolean isReady() {
     return !closed
         && gate.isOpen()
-        && !arrears.isBehind()
+        && !applyLag.isBehind()
         && !roster.isBlank()
         && auditor.isAgreed()
         && division.getInfo().getLeaderId() != null
@@ -364,11 +364,11 @@ public final class ReplicatedLog implements Closeable {
   }
 
   private Optional<String> whyBehind() {
-    return arrears.isBehind()
+    return applyLag.isBehind()
         ? Optional.of(
             ("its log is over %d s behind the leader's, so it cannot stand in for another member."
                     + " If that lasts, check its disk and its link")
-                .formatted(Arrears.ALLOWED_MS / 1_000))
+                .formatted(ApplyLag.ALLOWED_MS / 1_000))
         : Optional.empty();
   }
 

@@ -19,7 +19,7 @@ final class CriticalPath {
   private final Seal seal;
   private final String self;
   private final long now;
-  private final List<ChangeTrace.Span> spans = new ArrayList<>();
+  private final Spans spans = new Spans();
   private long totalMicros;
   private long reached;
 
@@ -51,7 +51,7 @@ final class CriticalPath {
             path.totalMicros / 1e3,
             0,
             seal.relayed == null ? 0 : seal.relayed.bytes(),
-            List.copyOf(path.spans)),
+            path.spans),
         path.reached);
   }
 
@@ -210,12 +210,6 @@ final class CriticalPath {
       return;
     }
     totalMicros += micros;
-    long sum = micros;
-    if (!spans.isEmpty()
-        && spans.getLast().stage() == stage
-        && spans.getLast().process().equals(process)) {
-      sum += Math.round(spans.removeLast().ms() * 1e3);
-    }
-    spans.add(new ChangeTrace.Span(stage, process, sum / 1e3));
+    spans.extend(stage, process, micros);
   }
 }

@@ -203,7 +203,11 @@ final class Timeline {
 
   /** The last seal that every entry has. */
   long servedThrough() {
-    return entries.values().stream().mapToLong(entry -> entry.through).min().orElse(unreadThrough);
+    long through = entries.isEmpty() ? unreadThrough : Long.MAX_VALUE;
+    for (Entry entry : entries.values()) {
+      through = Math.min(through, entry.through);
+    }
+    return through;
   }
 
   /** An entry that lacks a seal. */

@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator.trace;
 
-import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
@@ -55,7 +55,7 @@ public final class Tracer implements AutoCloseable {
     var _ = Periodic.schedule(thread, this::advance, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
   }
 
-  public void appended(Batch batch, CompletableFuture<Boolean> accepted) {
+  public void appended(RecordBatch batch, CompletableFuture<Boolean> accepted) {
     long at = TraceNotes.nowMicros();
     CompletableFuture<Long> commit = accepted.thenApply(_ -> TraceNotes.nowMicros());
     note(() -> traces.appended(batch, at, commit));

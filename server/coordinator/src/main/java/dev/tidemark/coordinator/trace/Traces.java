@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator.trace;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
@@ -71,7 +71,7 @@ final class Traces {
     this.self = self;
   }
 
-  void appended(Batch batch, long at, CompletableFuture<Long> commit) {
+  void appended(RecordBatch batch, long at, CompletableFuture<Long> commit) {
     var append = new Append(fullSince(at), at, commit);
     appends.add(append);
     for (CatalogRecord record : batch.records()) {

@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ArchiveRequest;
+import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -186,6 +187,70 @@ class ArchiveTest {
     assertThatThrownBy(this::latestPosition)
         .hasMessageContainingAll(missing ? before + " is missing" : key, "--up-to-damage");
     assertThat(reader.read(UP_TO_DAMAGE).image().position()).isEqualTo(before);
+  }
+
+  @Test
+  void aMissingEndIsNamedByThoseWhoHeardOfIt() throws IOException {
+    writeFor(3);
+    long earlyMs = group.nowMs;
+    writeFor(2);
+    long before = group.catalog.position();
+    writeFor(1);
+    String last = store.keys("log").getLast();
+    var told =
+        new ArchiveReader(store, List.of(new ArchiveEnd(group.cluster, last, 0, group.nowMs)));
+    assertThat(told.read(ArchiveReader.Wanted.LATEST).isConfirmed()).isTrue();
+
+    store.files.remove(last);
+    assertThatThrownBy(() -> told.read(ArchiveReader.Wanted.LATEST)).hasMessageContaining(last);
+    assertThatThrownBy(() -> told.read(ArchiveReader.Wanted.at(group.nowMs)))
+        .hasMessageContaining(last);
+    assertThat(told.read(UP_TO_DAMAGE).image().position()).isEqualTo(before);
+    assertThat(told.read(ArchiveReader.Wanted.at(earlyMs)).notes()).isEmpty();
+    assertThat(reader.read(ArchiveReader.Wanted.LATEST).isConfirmed()).isFalse();
+    assertThat(reader.read(ArchiveReader.Wanted.at(earlyMs)).isConfirmed()).isTrue();
+  }
+
+  @Test
+  void aNodeThatLostTouchEarlierConfirmsNoEnd() throws IOException {
+    writeFor(3);
+    var stale = new ArchiveEnd(group.cluster, store.keys("log").getLast(), 0, group.nowMs);
+    writeFor(10);
+
+    assertThat(
+            new ArchiveReader(store, List.of(stale))
+                .read(ArchiveReader.Wanted.LATEST)
+                .isConfirmed())
+        .isFalse();
+  }
+
+  @Test
+  void aMissingLastGenerationIsNamedToo() throws IOException {
+    writeFor(3);
+    var early = new ArchiveEnd(group.cluster, store.keys("log").getLast(), 0, group.nowMs);
+    group.startOn(group.catalog);
+    writeFor(3);
+    var late = new ArchiveEnd(group.cluster, store.keys("log").getLast(), 0, group.nowMs);
+    assertThat(new ArchiveReader(store, List.of(early)).read(ArchiveReader.Wanted.LATEST).notes())
+        .isEmpty();
+
+    store.keys("/0*2-").forEach(store.files::remove);
+    assertThatThrownBy(
+            () -> new ArchiveReader(store, List.of(late, early)).read(ArchiveReader.Wanted.LATEST))
+        .hasMessageContaining("archive/0000000002-");
+  }
+
+  @Test
+  void anArchiveThatWasFarBehindIsRestoredOnlyOnRequest() throws IOException {
+    writeFor(3);
+    var end =
+        new ArchiveEnd(group.cluster, store.keys("log").getLast(), 6_000, group.nowMs + 7_000);
+    var told = new ArchiveReader(store, List.of(end));
+
+    assertThatThrownBy(() -> told.read(ArchiveReader.Wanted.LATEST))
+        .hasMessageContainingAll("unable to add the changes", "--up-to-damage");
+    assertThat(told.read(UP_TO_DAMAGE).image().position()).isEqualTo(group.catalog.position());
+    assertThat(told.read(ArchiveReader.Wanted.at(group.nowMs)).notes()).isEmpty();
   }
 
   @Test

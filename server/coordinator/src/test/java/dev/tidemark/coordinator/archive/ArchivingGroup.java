@@ -2,12 +2,12 @@ package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.coordinator.LogEntry;
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.model.Change;
@@ -38,7 +38,7 @@ final class ArchivingGroup {
   private static final CatalogRecord TERM = new CatalogRecord.TermStarted();
 
   /** A committed batch, and the catalog after it. */
-  record State(long timeMs, Batch batch, CatalogImage image) {}
+  record State(long timeMs, RecordBatch batch, CatalogImage image) {}
 
   /** What happens to a request on its way. It must pass it to the store, or throw. */
   interface Network {
@@ -179,7 +179,7 @@ final class ArchivingGroup {
   }
 
   void commit(CatalogRecord... records) {
-    var batch = new Batch(catalog.position(), List.of(records));
+    var batch = new RecordBatch(catalog.position(), List.of(records));
     var _ = catalog.apply(batch);
     log.add(new State(++nowMs, batch, catalog.image()));
     members.stream().filter(each -> !each.isDeposed()).forEach(Member::catchUp);

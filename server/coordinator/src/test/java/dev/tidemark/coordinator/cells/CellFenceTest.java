@@ -29,13 +29,13 @@ class CellFenceTest {
       new CellFence(
           () -> term,
           List.of(() -> steadyMs, () -> wallMs),
-          new Eviction((_, _) -> new CompletableFuture<>(), () -> true, () -> false));
+          new Eviction((_, _) -> new CompletableFuture<>(), () -> false, () -> false, List.of()));
 
   @BeforeEach
   void join() {
     fence.learn(new Cells(new CellId("east", 7, 0), 1, List.of()));
     assertThat(answers()).isFalse();
-    fence.recognised(fence.spell());
+    fence.recognised(fence.period());
     assertThat(answers()).isTrue();
   }
 
@@ -49,7 +49,7 @@ class CellFenceTest {
   void aCellThatStaysAwakeGoesOnWithoutTheOthers() {
     for (int i = 0; i < 1_000; i++) {
       steadyMs += 100;
-      fence.heard(fence.spell(), List.of());
+      fence.heard(fence.period(), List.of());
       assertThat(answers()).isTrue();
     }
   }
@@ -75,14 +75,14 @@ class CellFenceTest {
 
   @Test
   void onlyAQuestionAskedAfterWakingClearsTheCell() {
-    CellFence.Spell before = fence.spell();
+    CellFence.AwakePeriod before = fence.period();
     wallMs += CellFence.SLEEP_MS;
     fence.recognised(before);
     fence.heard(before, List.of(Testimony.WITNESS));
-    fence.heard(fence.spell(), List.of(Testimony.UNSURE));
+    fence.heard(fence.period(), List.of(Testimony.UNSURE));
     assertThat(answers()).isFalse();
 
-    fence.heard(fence.spell(), List.of(Testimony.UNSURE, Testimony.WITNESS));
+    fence.heard(fence.period(), List.of(Testimony.UNSURE, Testimony.WITNESS));
     assertThat(answers()).isTrue();
   }
 
@@ -90,21 +90,21 @@ class CellFenceTest {
   void aNewLeaderAsksBeforeItAnswersEvenIfItIsAWitness() {
     term = 2;
     assertThat(answers()).isFalse();
-    fence.heard(fence.spell(), List.of());
+    fence.heard(fence.period(), List.of());
     assertThat(answers()).isTrue();
   }
 
   @Test
   void aRefusalOutweighsEveryWitnessAndOutlivesAFailover() {
     fence.refused(new TidemarkException(ErrorCode.FORBIDDEN, "replaced"));
-    fence.heard(fence.spell(), List.of(Testimony.WITNESS));
+    fence.heard(fence.period(), List.of(Testimony.WITNESS));
     assertThat(answers()).isFalse();
     assertThat(fence.whyReplaced()).isEqualTo("replaced");
 
     term = 0;
-    fence.heard(fence.spell(), List.of(Testimony.WITNESS, Testimony.REFUSED));
+    fence.heard(fence.period(), List.of(Testimony.WITNESS, Testimony.REFUSED));
     term = 2;
-    fence.heard(fence.spell(), List.of());
+    fence.heard(fence.period(), List.of());
     assertThat(answers()).isFalse();
   }
 
@@ -130,7 +130,7 @@ class CellFenceTest {
     assertThat(fence.whyObsolete()).get().asString().contains("in this first cell's place");
 
     var notes = new CompletableFuture<List<String>>();
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true);
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true, List.of());
     var lone = new CellFence(() -> term, List.of(), eviction);
     eviction.tick(7, List.of(), 0);
     assertThat(lone.whyObsolete()).isEmpty();
@@ -161,15 +161,15 @@ class CellFenceTest {
 
   @Test
   void aCellThatIsAboutToBeReplacedOpensOnlyOnTheFirstCellsLaterWord() {
-    CellFence.Spell before = fence.spell();
+    CellFence.AwakePeriod before = fence.period();
     assertThat(fence.dismiss()).isFalse();
     fence.recognised(before);
-    fence.heard(fence.spell(), List.of(Testimony.WITNESS));
+    fence.heard(fence.period(), List.of(Testimony.WITNESS));
     assertThat(answers()).isFalse();
     assertThat(fence.testimony()).isEqualTo(Testimony.UNSURE);
     assertThat(fence.dismiss()).isTrue();
 
-    fence.recognised(fence.spell());
+    fence.recognised(fence.period());
     assertThat(answers()).isTrue();
   }
 
@@ -189,7 +189,7 @@ class CellFenceTest {
   @Test
   void noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore() {
     var notes = new CompletableFuture<List<String>>();
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true);
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true, List.of());
     var lone = new CellFence(() -> term, List.of(), eviction);
     var command = new ToPeer.Open(Session.NONE, 1);
     eviction.tick(7, List.of(), 0);
@@ -206,7 +206,7 @@ class CellFenceTest {
     fence.withholdUntilRecognised();
     assertThat(fence.passes(command)).isFalse();
 
-    fence.recognised(fence.spell());
+    fence.recognised(fence.period());
     steadyMs += CellFence.SLEEP_MS;
     assertThat(fence.passes(command)).isTrue();
   }
@@ -221,7 +221,7 @@ class CellFenceTest {
     assertThat(fence.passes(command)).isFalse();
     assertThat(fence.passes(new ToPeer.Leading(1, WriteToken.FIRST, 60_000))).isTrue();
 
-    fence.recognised(fence.spell());
+    fence.recognised(fence.period());
     assertThat(fence.passes(command)).isTrue();
   }
 }

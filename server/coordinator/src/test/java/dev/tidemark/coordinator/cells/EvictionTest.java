@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class EvictionTest {
@@ -19,8 +20,11 @@ class EvictionTest {
 
   @Test
   void aRunningClusterGoesOnWithoutItsStoreButNotOnceThatIsAnothers() {
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> false);
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> false, List.of());
+    notes = completedFuture(List.of(Tenancy.MARKED));
     eviction.tick(7, List.of(), 0);
+    notes = DOWN;
+    eviction.tick(7, List.of(), 5_000);
     assertThat(eviction.obstacle()).isEmpty();
 
     notes = completedFuture(List.of(Tenancy.EVICTED));
@@ -39,7 +43,8 @@ class EvictionTest {
               return notes;
             },
             () -> true,
-            () -> false);
+            () -> false,
+            List.of());
     List<Member> replaced = List.of(new Member("c1", "a:1", 1));
     List<String> record = List.of("1 c1=a:1");
     List<String> question = List.of(Tenancy.IS_EVICTED);
@@ -61,7 +66,7 @@ class EvictionTest {
 
   @Test
   void aLoneCoordinatorThatHasRestartedLooksBeforeItAnswers() {
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true);
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true, List.of());
     eviction.tick(7, List.of(), 0);
     assertThat(eviction.obstacle()).isPresent();
 
@@ -73,9 +78,41 @@ class EvictionTest {
   @Test
   void aBareMountPointDoesNotSayThatNoMemberWasReplacedUnlessThereIsNoStoreYet() {
     notes = completedFuture(List.of());
-    assertThat(new Eviction((_, _) -> notes, () -> false, () -> false).exchange(7, List.of()))
+    assertThat(
+            new Eviction((_, _) -> notes, () -> false, () -> false, List.of())
+                .exchange(7, List.of()))
         .isCompletedWithValue(List.of());
-    assertThat(new Eviction((_, _) -> notes, () -> true, () -> false).exchange(7, List.of()))
+    assertThat(
+            new Eviction((_, _) -> notes, () -> true, () -> false, List.of())
+                .exchange(7, List.of()))
         .isCompletedExceptionally();
+  }
+
+  @Test
+  void oneThatHasSleptAnswersOnlyAfterALookThatBeganSince() {
+    var clock = new AtomicLong();
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> false, List.of(clock::get));
+    notes = new CompletableFuture<>();
+    eviction.tick(7, List.of(), 0);
+    clock.addAndGet(Eviction.SLEEP_MS);
+    notes.complete(List.of(Tenancy.MARKED));
+    assertThat(eviction.obstacle()).isPresent();
+
+    eviction.tick(7, List.of(), 1);
+    clock.addAndGet(Eviction.SLEEP_MS - 1);
+    assertThat(eviction.obstacle()).isEmpty();
+    clock.addAndGet(Eviction.SLEEP_MS);
+    assertThat(eviction.obstacle()).isPresent();
+  }
+
+  @Test
+  void withoutTheStoreItTakesTheWordOfAMemberThatIsSure() {
+    var eviction = new Eviction((_, _) -> DOWN, () -> true, () -> false, List.of());
+    eviction.tick(7, List.of(), 0);
+    eviction.askIfUnsure(() -> completedFuture(false));
+    assertThat(eviction.obstacle()).isPresent();
+
+    eviction.askIfUnsure(() -> completedFuture(true));
+    assertThat(eviction.obstacle()).isEmpty();
   }
 }

@@ -106,7 +106,7 @@ class SeatNotesTest {
 
   private List<Member> consult(Member... replacements) {
     var notes = new SeatNotes(this::exchange, FOUNDERS, () -> blank);
-    return new Eviction(notes, () -> true, () -> false)
+    return new Eviction(notes, () -> true, () -> false, List.of())
         .consult(GROUP, List.of(replacements))
         .join();
   }

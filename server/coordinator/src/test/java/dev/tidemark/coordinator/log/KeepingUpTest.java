@@ -19,7 +19,7 @@ class KeepingUpTest {
 
   private final AtomicLong applied = new AtomicLong();
   private final AtomicLong now = new AtomicLong();
-  private final Arrears arrears = new Arrears(applied::get, now::get);
+  private final ApplyLag applyLag = new ApplyLag(applied::get, now::get);
 
   @Test
   void aFollowerWhoseDiskHangsIsNeitherReadyNorUpUntilItIsMended() throws IOException {
@@ -70,22 +70,22 @@ class KeepingUpTest {
   void oneThatMovesButStaysFarBackIsBehindThroughout() {
     for (long second = 0; second < 60; second++) {
       now.set(second * 1_000);
-      arrears.heard(100 + second);
+      applyLag.heard(100 + second);
       applied.set(100 + second - 20);
-      assertThat(arrears.isBehind()).isEqualTo(now.get() >= Arrears.ALLOWED_MS);
+      assertThat(applyLag.isBehind()).isEqualTo(now.get() >= ApplyLag.ALLOWED_MS);
     }
   }
 
   @Test
   void onlyALeaderLowersWhatIsDue() {
     applied.set(50);
-    arrears.heard(100);
-    arrears.heard(GroupRequest.Poll.NOT_LEADING);
-    now.addAndGet(Arrears.ALLOWED_MS);
-    assertThat(arrears.isBehind()).isTrue();
+    applyLag.heard(100);
+    applyLag.heard(GroupRequest.Poll.NOT_LEADING);
+    now.addAndGet(ApplyLag.ALLOWED_MS);
+    assertThat(applyLag.isBehind()).isTrue();
 
-    arrears.heard(50);
-    now.addAndGet(Arrears.ALLOWED_MS);
-    assertThat(arrears.isBehind()).isFalse();
+    applyLag.heard(50);
+    now.addAndGet(ApplyLag.ALLOWED_MS);
+    assertThat(applyLag.isBehind()).isFalse();
   }
 }

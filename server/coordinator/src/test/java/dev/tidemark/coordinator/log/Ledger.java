@@ -11,7 +11,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** A replica that is just the list of its entries. */
-final class Ledger implements Replica {
+final class Ledger implements ReplicatedState {
   private final List<String> entries = new ArrayList<>();
   volatile int restores;
   volatile boolean diskFull;

@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Route;
@@ -186,7 +186,7 @@ class TracesTest {
 
   private void append(long at, long committedAt, CatalogRecord record) {
     traces.appended(
-        new Batch(0, 1, List.of(record)),
+        new RecordBatch(0, 1, List.of(record)),
         at * 1_000,
         CompletableFuture.completedFuture(committedAt * 1_000));
   }

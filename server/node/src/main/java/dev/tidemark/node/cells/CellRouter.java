@@ -139,10 +139,16 @@ public final class CellRouter implements HttpService {
 
   @Override
   public WriteToken writeToken(String collection) {
-    Home home = homes.remembered(link.cells(), collection);
-    return home == null || home.cell().equals(ownName())
+    Cells cells = link.cells();
+    return cells == null
         ? local.writeToken(collection)
-        : others.greeter.tokens(home.cell()).latest();
+        : homes.tokenOf(
+            cells,
+            collection,
+            cell ->
+                cells.isSelf(cell)
+                    ? local.writeToken(collection)
+                    : others.greeter.tokens(cell).latest());
   }
 
   /** A worker's NOT_FOUND says nothing of cells, so a node that knows of none asks for itself. */

@@ -6,12 +6,14 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.wire.Failures;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,20 @@ final class HomeFinder {
   @Nullable Home remembered(@Nullable Cells cells, String collection) {
     Heard heard = homes.get(DraftName.owner(collection));
     return heard == null || cells == null || heard.isVoidUnder(cells) ? null : heard.under(cells);
+  }
+
+  /**
+   * The latest token of a collection's cell, or none if its home has been forgotten. Another cell's
+   * token could be above that cell's fences, and so let a late write pass them.
+   */
+  WriteToken tokenOf(Cells cells, String collection, Function<String, WriteToken> ofCell) {
+    Home home = remembered(cells, collection);
+    if (home != null) {
+      return ofCell.apply(home.cell());
+    }
+    return own.holders(DraftName.owner(collection)).isEmpty()
+        ? WriteToken.NONE
+        : ofCell.apply(cells.self().name());
   }
 
   /** Takes in the answer to a call that was sent while the list of cells was {@code asked}. */

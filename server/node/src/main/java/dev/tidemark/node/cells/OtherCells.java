@@ -2,7 +2,7 @@ package dev.tidemark.node.cells;
 
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.core.entry.Patience;
-import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.entry.PeerHealth;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
@@ -57,7 +57,7 @@ final class OtherCells {
 
   private final Wire wire;
   private final CoordinatorLink link;
-  private final Peers peers = new Peers();
+  private final PeerHealth peers = new PeerHealth();
   final Greeter greeter;
 
   OtherCells(Wire wire, CoordinatorLink link) {

@@ -28,7 +28,7 @@ final class Body {
 
   private static final byte[] EMPTY = new byte[0];
 
-  private final Room.Share share;
+  private final ByteBudget.Share share;
   private final int limit;
   private byte[] bytes = EMPTY;
   private int length;
@@ -39,7 +39,7 @@ final class Body {
    * Takes room for all that is declared at once, so half-read bodies cannot block each other. A
    * call whose limit is 0 needs no room, so probes are answered however full it is.
    */
-  Body(Room room, int limit, long declaredLength) {
+  Body(ByteBudget room, int limit, long declaredLength) {
     this.share = room.share();
     this.limit = limit;
     if (limit > 0 || declaredLength > 0) {
@@ -77,7 +77,7 @@ final class Body {
     bytes = Arrays.copyOf(bytes, (int) capacity);
   }
 
-  /** The rest has yet to arrive: see {@link Room.Share#awaitClient}. */
+  /** The rest has yet to arrive: see {@link ByteBudget.Share#awaitClient}. */
   void awaitClient(Runnable eviction) {
     share.awaitClient(length, eviction);
   }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     a lone {@code *}.
  * @param requestsPerSecond its limit on each node, or 0 for none
  */
-public record Grant(String name, Role role, List<String> collections, int requestsPerSecond) {
-  static final Grant EVERYTHING = new Grant("anyone", Role.ADMIN, List.of("*"), 0);
+public record Grant(
+    String name, AccessLevel role, List<String> collections, int requestsPerSecond) {
+  static final Grant EVERYTHING = new Grant("anyone", AccessLevel.ADMIN, List.of("*"), 0);
 
   public Grant {
     if (name == null

@@ -33,9 +33,9 @@ final class HttpAdmission {
   private final @Nullable Tokens tokens;
 
   // Apart, so that a flood of writes cannot crowd searches out.
-  private final Room writes;
-  private final Room others;
-  private final Room replies;
+  private final ByteBudget writes;
+  private final ByteBudget others;
+  private final ByteBudget replies;
   private final Shares relayedWrites;
   private final Shares parsedSearches = new Shares(Body.PARSED_ROOM);
   private final Shares parsedCalls = new Shares(Body.PARSED_ROOM);
@@ -50,10 +50,10 @@ final class HttpAdmission {
     this.service = service;
     this.browserGuard = browserGuard;
     this.tokens = tokens;
-    this.writes = Room.forRequests(Math.min(WRITES_BYTES, heapBytes / 8));
+    this.writes = ByteBudget.forRequests(Math.min(WRITES_BYTES, heapBytes / 8));
     this.relayedWrites = new Shares(Math.min(WRITES_BYTES, heapBytes / 8));
-    this.others = Room.forRequests(Math.min(OTHERS_BYTES, heapBytes / 8));
-    this.replies = Room.forReplies(Math.min(REPLIES_BYTES, heapBytes / 8));
+    this.others = ByteBudget.forRequests(Math.min(OTHERS_BYTES, heapBytes / 8));
+    this.replies = ByteBudget.forReplies(Math.min(REPLIES_BYTES, heapBytes / 8));
   }
 
   /** Tells {@code writesTo} the collection of a write that is allowed, even if it is refused. */
@@ -143,7 +143,7 @@ final class HttpAdmission {
   }
 
   /** For large replies, which clients may be slow to take. */
-  Room replies() {
+  ByteBudget replies() {
     return replies;
   }
 

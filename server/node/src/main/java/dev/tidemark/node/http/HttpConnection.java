@@ -378,7 +378,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         reply = reply.with("allow", admission.allowed(current.head));
       }
     }
-    Room.Share share = admission.replies().share();
+    ByteBudget.Share share = admission.replies().share();
     try {
       if (reply.body().length >= LARGE_REPLY_BYTES) {
         share.growTo(reply.body().length);

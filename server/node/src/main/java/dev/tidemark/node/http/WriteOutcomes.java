@@ -46,7 +46,7 @@ final class WriteOutcomes {
     }
   }
 
-  private record Spell(String collection, Problem.Kind kind) {}
+  private record FailureKey(String collection, Problem.Kind kind) {}
 
   private record Failures(WriteTrouble trouble, long lastMs) {}
 
@@ -54,7 +54,7 @@ final class WriteOutcomes {
   private final Set<Pending> pending = ConcurrentHashMap.newKeySet();
 
   // Guarded by this.
-  private final Map<Spell, Failures> failures = new HashMap<>();
+  private final Map<FailureKey, Failures> failures = new HashMap<>();
 
   WriteOutcomes(LongSupplier clockMs) {
     this.clockMs = clockMs;
@@ -84,13 +84,13 @@ final class WriteOutcomes {
   }
 
   private synchronized void count(String collection, Problem.Kind kind, String why) {
-    var spell = new Spell(collection, kind);
-    Failures before = failures.get(spell);
+    var key = new FailureKey(collection, kind);
+    Failures before = failures.get(key);
     if (before != null || failures.size() < MAX_COLLECTIONS) {
       long writes = 1 + (before == null ? 0 : before.trouble().writes());
       String reason = why.substring(0, Math.min(why.length(), MAX_REASON_CHARS));
       failures.put(
-          spell,
+          key,
           new Failures(new WriteTrouble(collection, kind, writes, reason), clockMs.getAsLong()));
     }
   }
@@ -101,7 +101,7 @@ final class WriteOutcomes {
     failures.values().removeIf(each -> nowMs - each.lastMs() >= SHOWN_MS);
     var found = new TreeMap<String, WriteTrouble>();
     failures.forEach(
-        (spell, each) -> found.merge(spell.collection(), each.trouble(), WriteTrouble::plus));
+        (key, each) -> found.merge(key.collection(), each.trouble(), WriteTrouble::plus));
     for (Pending write : pending) {
       if (nowMs - write.sinceMs >= TimeUnit.SECONDS.toMillis(WriteTrouble.UNANSWERED_SECONDS)) {
         var late = new WriteTrouble(write.collection, Problem.Kind.WRITES_UNANSWERED, 1, "");

@@ -8,8 +8,8 @@ import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.Slice;
-import dev.tidemark.engine.TailParts;
 import dev.tidemark.engine.process.SupervisedEngine.Mender;
+import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -42,6 +42,10 @@ final class BuiltInEngine implements ServingEngine {
   private static final long INLINE_TAIL_BYTES = 16 << 10;
 
   private static final long SMALL_TAIL_BYTES = 2 << 20;
+
+  /** A length that waited for the collector would hold up its writes, so only a large one does. */
+  private static final long UNPACED_TAIL_BYTES = 512 << 10;
+
   private static final Executor INLINE = Runnable::run;
 
   final Engine engine;
@@ -88,9 +92,10 @@ final class BuiltInEngine implements ServingEngine {
                 ? TailParts.Joins.NONE
                 : snapshot.isAwaited() ? TailParts.Joins.QUICK : TailParts.Joins.ALL);
     Executor lane = laneOf(snapshot, tail, previous);
+    long unpaced = snapshot.isExtension() ? UNPACED_TAIL_BYTES : StoredObject.SMALL_BYTES;
     PatchStore paced =
         (piece, objects) -> {
-          if (piece.content().charge() > StoredObject.SMALL_BYTES && !lane.equals(INLINE)) {
+          if (piece.content().charge() > unpaced && !lane.equals(INLINE)) {
             Garbage.OF_THIS_PROCESS.awaitRoom();
           }
           return patched.keep(piece, objects);

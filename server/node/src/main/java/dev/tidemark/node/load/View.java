@@ -1,7 +1,7 @@
 package dev.tidemark.node.load;
 
 import dev.tidemark.engine.Slice;
-import dev.tidemark.engine.TailParts;
+import dev.tidemark.engine.tail.TailParts;
 
 /** A snapshot as its engine has it open. */
 public sealed interface View {

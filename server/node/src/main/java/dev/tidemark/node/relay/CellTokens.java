@@ -3,7 +3,7 @@ package dev.tidemark.node.relay;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
-import dev.tidemark.core.write.Hindsight;
+import dev.tidemark.core.write.DelayedTokenSource;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.core.write.OwedFences;
 import dev.tidemark.core.write.UnansweredCalls;
@@ -22,13 +22,13 @@ import java.util.function.Function;
  * What this node has heard of one cell, with which it passes its clients' calls on to that cell.
  */
 public final class CellTokens {
-  private final Hindsight known;
+  private final DelayedTokenSource known;
   private final OwedFences owed;
   private final UnansweredCalls unanswered = new UnansweredCalls();
 
   public CellTokens(Wire wire) {
     var clock =
-        new Hindsight.Clock() {
+        new DelayedTokenSource.Clock() {
           @Override
           public long nowMs() {
             return wire.nowMs();
@@ -39,7 +39,7 @@ public final class CellTokens {
             var _ = wire.eventLoop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
           }
         };
-    known = new Hindsight(clock);
+    known = new DelayedTokenSource(clock);
     owed = new OwedFences(clock);
   }
 
@@ -47,7 +47,7 @@ public final class CellTokens {
     known.heard(news.now(), news.epochMs());
   }
 
-  /** As {@link Hindsight#latest}. */
+  /** As {@link DelayedTokenSource#latest}. */
   public WriteToken latest() {
     return known.latest();
   }

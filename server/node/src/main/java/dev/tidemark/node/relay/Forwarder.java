@@ -3,7 +3,7 @@ package dev.tidemark.node.relay;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.core.entry.Patience;
-import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.entry.PeerHealth;
 import dev.tidemark.core.entry.UsualLatency;
 import dev.tidemark.core.entry.WaitingSearches;
 import dev.tidemark.core.keeper.Directory;
@@ -63,11 +63,11 @@ public final class Forwarder {
   private final Wire wire;
   private final CoordinatorLink link;
   private final Directory directory;
-  private final Peers peers;
+  private final PeerHealth peers;
   private final WaitingSearches waiting;
   private final Map<String, UsualLatency> latencies = new ConcurrentHashMap<>();
 
-  public Forwarder(Wire wire, CoordinatorLink link, Directory directory, Peers peers) {
+  public Forwarder(Wire wire, CoordinatorLink link, Directory directory, PeerHealth peers) {
     this.wire = wire;
     this.link = link;
     this.directory = directory;

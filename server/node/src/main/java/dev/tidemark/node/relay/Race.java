@@ -1,7 +1,7 @@
 package dev.tidemark.node.relay;
 
 import dev.tidemark.core.entry.Patience;
-import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.entry.PeerHealth;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
@@ -50,10 +50,10 @@ public final class Race<T> {
       new TidemarkException(ErrorCode.UNAVAILABLE, "called off");
 
   private final Wire wire;
-  private final Peers peers;
+  private final PeerHealth peers;
   private final Rules<T> rules;
   private final List<String> candidates;
-  private final Outcome<T> outcome = new Outcome<>();
+  private final Completer<T> outcome = new Completer<>();
   private final Queue<CompletableFuture<T>> attempts = new ConcurrentLinkedQueue<>();
 
   /** Only a call that changes something has one. */
@@ -67,7 +67,7 @@ public final class Race<T> {
   private boolean lost;
 
   private Race(
-      Wire wire, Peers peers, List<String> candidates, Rules<T> rules, @Nullable Probe probe) {
+      Wire wire, PeerHealth peers, List<String> candidates, Rules<T> rules, @Nullable Probe probe) {
     this.probe = probe;
     this.wire = wire;
     this.peers = peers;
@@ -77,7 +77,7 @@ public final class Race<T> {
 
   /** Tries the responsive candidates first, and otherwise keeps their order. There must be one. */
   public static <T> CompletableFuture<T> run(
-      Wire wire, Peers peers, List<String> candidates, Rules<T> rules) {
+      Wire wire, PeerHealth peers, List<String> candidates, Rules<T> rules) {
     return start(wire, peers, candidates, rules, null);
   }
 
@@ -88,12 +88,12 @@ public final class Race<T> {
    * refusal says so if any attempt may yet take effect.
    */
   public static <T> CompletableFuture<T> change(
-      Wire wire, Peers peers, List<String> candidates, Rules<T> rules, Probe probe) {
+      Wire wire, PeerHealth peers, List<String> candidates, Rules<T> rules, Probe probe) {
     return start(wire, peers, candidates, rules, probe);
   }
 
   private static <T> CompletableFuture<T> start(
-      Wire wire, Peers peers, List<String> candidates, Rules<T> rules, @Nullable Probe probe) {
+      Wire wire, PeerHealth peers, List<String> candidates, Rules<T> rules, @Nullable Probe probe) {
     long nowMs = wire.nowMs();
     var ordered = new ArrayList<String>();
     var avoided = new ArrayList<String>(0);
@@ -129,7 +129,7 @@ public final class Race<T> {
     if (candidate == null) {
       return;
     }
-    Peers.Peer peer = peers.get(candidate);
+    PeerHealth.Peer peer = peers.get(candidate);
     long sentAtMs = wire.nowMs();
     peer.asked(sentAtMs);
     CompletableFuture<T> call = rules.call().apply(candidate);
@@ -177,7 +177,7 @@ public final class Race<T> {
   private void probe(CompletableFuture<Boolean> waiting, String candidate) {
     if (probe != null) {
       long askedAtMs = wire.nowMs();
-      Peers.Peer peer = peers.get(candidate);
+      PeerHealth.Peer peer = peers.get(candidate);
       var _ =
           probe
               .isBusy(candidate)
@@ -193,7 +193,7 @@ public final class Race<T> {
     }
   }
 
-  private void failed(Peers.Peer peer, TidemarkException refusal) {
+  private void failed(PeerHealth.Peer peer, TidemarkException refusal) {
     peer.failed(refusal.code(), wire.nowMs());
     if (rules.elsewhere().test(refusal.code())) {
       tryNext();

@@ -4,7 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.core.write.TailWriter;
 import dev.tidemark.engine.Engine;
-import dev.tidemark.engine.TailRows;
+import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.WriteToken;

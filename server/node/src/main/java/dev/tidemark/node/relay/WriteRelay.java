@@ -2,7 +2,7 @@ package dev.tidemark.node.relay;
 
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.core.entry.Patience;
-import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.entry.PeerHealth;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
@@ -52,7 +52,7 @@ public final class WriteRelay {
   private final Directory directory;
   private final TraceNotebook traces;
   private final SmallWrites small;
-  private final Peers workers = new Peers();
+  private final PeerHealth workers = new PeerHealth();
   private final AtomicLong bodies = new AtomicLong();
   private final AtomicLong lastBodyAtMs = new AtomicLong();
 

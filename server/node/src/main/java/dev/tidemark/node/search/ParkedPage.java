@@ -5,7 +5,7 @@ import dev.tidemark.core.keeper.PageReader;
 import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.engine.IdleCores;
 import dev.tidemark.engine.Partial;
-import dev.tidemark.engine.Queries;
+import dev.tidemark.engine.search.Queries;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;

@@ -20,9 +20,9 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.relay.Completer;
 import dev.tidemark.node.relay.Forwarder;
 import dev.tidemark.node.relay.Found;
-import dev.tidemark.node.relay.Outcome;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import io.netty.channel.EventLoop;
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers clients' searches: as the entry where this node is one, and otherwise by forwarding. */
 public final class SearchService {
 
-  private final Map<EventLoop, Intake> intakes = new HashMap<>();
+  private final Map<EventLoop, TurnRunner> intakes = new HashMap<>();
   private final Map<Long, AtomicBoolean> waiters = new ConcurrentHashMap<>();
   private final SearchThreads threads;
   private final ReplyMemory replies = new ReplyMemory();
@@ -63,7 +63,7 @@ public final class SearchService {
       Forwarder forwarder,
       Runnable watch) {
     wire.eventLoops()
-        .forEach(loop -> intakes.put((EventLoop) loop, new Intake((EventLoop) loop, shards)));
+        .forEach(loop -> intakes.put((EventLoop) loop, new TurnRunner((EventLoop) loop, shards)));
     wire.eventLoops().forEach(loop -> loop.execute(LoopTime::grant));
     this.threads = threads;
     this.wire = wire;
@@ -137,14 +137,14 @@ public final class SearchService {
 
   /** Answers another entry's ask, which waits in the same queue as this node's own clients. */
   public CompletableFuture<ShardServer.Reply> serve(ShardServer.Request ask) {
-    Intake intake = intake();
+    TurnRunner intake = intake();
     return intake.call(
         ask.collection(),
         ask.search(),
         waitedMs -> {
           int behind = intake.waiting(ask.collection());
           return shards
-              .serve(ask, Intake.leftMs(ask.timeoutMs(), waitedMs))
+              .serve(ask, TurnRunner.leftMs(ask.timeoutMs(), waitedMs))
               .thenApply(reply -> new ShardServer.Reply(reply.parts(), reply.backlog() + behind));
         });
   }
@@ -152,7 +152,7 @@ public final class SearchService {
   private static SearchCall afterWaiting(SearchCall request, long waitedMs) {
     return waitedMs == 0
         ? request
-        : request.withTimeoutMs(Intake.leftMs(request.timeoutMs(), waitedMs));
+        : request.withTimeoutMs(TurnRunner.leftMs(request.timeoutMs(), waitedMs));
   }
 
   private static @Nullable PinnedCursor pinOf(SearchCall call) {
@@ -162,13 +162,13 @@ public final class SearchService {
         : PinnedCursor.parse(cursor);
   }
 
-  private Intake intake() {
+  private TurnRunner intake() {
     return Objects.requireNonNull(intakes.get(wire.eventLoop()));
   }
 
   /** One search, as the entry's state machine drives it. */
   private final class Admitted implements Caller<ShardResult> {
-    private final Outcome<Found> outcome = new Outcome<>();
+    private final Completer<Found> outcome = new Completer<>();
     private final String collection;
     private final SearchCall given;
     private final SearchCall request;

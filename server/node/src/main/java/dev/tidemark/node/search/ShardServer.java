@@ -10,7 +10,7 @@ import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.engine.Loosening;
-import dev.tidemark.engine.Queries;
+import dev.tidemark.engine.search.Queries;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;

@@ -3,7 +3,7 @@ package dev.tidemark.node.cells;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.write.Arrival;
-import dev.tidemark.core.write.Hindsight;
+import dev.tidemark.core.write.DelayedTokenSource;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.WriteToken;
 import java.util.Comparator;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The greeter's rhythm, on a clock whose timers are a little late. */
-class GreeterTest implements Hindsight.Clock, Arrival.Caller {
+class GreeterTest implements DelayedTokenSource.Clock, Arrival.Caller {
   private static final long EPOCH_MS = 250;
   private static final int MAX_LATE_MS = 20;
 
@@ -22,7 +22,7 @@ class GreeterTest implements Hindsight.Clock, Arrival.Caller {
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueMs));
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Hindsight known = new Hindsight(this);
+  private final DelayedTokenSource known = new DelayedTokenSource(this);
   private long nowMs;
   private long greetAtMs;
   private int closed;

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.WriteToken;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HomeFinderTest {
@@ -41,5 +43,16 @@ class HomeFinderTest {
         new Cells(before.self(), 2, before.all(), List.of(), List.of(), 2, before.lineage());
 
     assertThat(homes.remembered(after, "shop")).isNull();
+  }
+
+  @Test
+  void aForgottenHomeIsNotTakenForThisCell() {
+    Cells cells = list(1, "old:1");
+    var tokens = Map.of("first", new WriteToken(0, 3), "east", new WriteToken(0, 333));
+
+    assertThat(homes.tokenOf(cells, "shop", tokens::get)).isEqualTo(WriteToken.NONE);
+
+    homes.remember(cells, "shop", OLD);
+    assertThat(homes.tokenOf(cells, "shop", tokens::get)).isEqualTo(tokens.get("first"));
   }
 }

@@ -152,7 +152,7 @@ class OtherCellsTest implements Arrival.Caller {
 
   /** The sender is paused for many epochs during the first copy, and hears of them on waking. */
   private CompletableFuture<CellProtocol.Saved> save(CellProtocol.Write write) {
-    tokens.add(write.token().inPassage(0));
+    tokens.add(write.token().forRequest(0));
     if (tokens.size() > 1 && write.token().revision() < CREATED) {
       throw TidemarkException.withToken(
           ErrorCode.STALE_TOKEN, "created again", new WriteToken(write.token().epoch(), CREATED));

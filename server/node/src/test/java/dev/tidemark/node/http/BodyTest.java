@@ -25,7 +25,7 @@ class BodyTest {
           ''                                                       | false
           """)
   void onlyASearchThatAsksForAChangeFollowsAWrite(String json, boolean follows) {
-    var body = new Body(Room.forRequests(1 << 20), 1 << 10, 0);
+    var body = new Body(ByteBudget.forRequests(1 << 20), 1 << 10, 0);
     body.append(Unpooled.copiedBuffer(json, UTF_8));
 
     assertThat(body.hasMinChange()).isEqualTo(follows);

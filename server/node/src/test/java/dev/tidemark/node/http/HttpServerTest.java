@@ -154,7 +154,7 @@ class HttpServerTest {
 
   @Test
   void roomIsBoundedButARequestAloneAlwaysFits() {
-    var room = Room.forRequests(100_000);
+    var room = ByteBudget.forRequests(100_000);
     var large = new Body(room, Limits.MAX_WRITE_BYTES, 200_000);
     assertThatThrownBy(() -> new Body(room, Limits.MAX_WRITE_BYTES, 1))
         .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);

@@ -158,9 +158,9 @@ class OpenApiTest {
             operation.get("security").findValues("token").stream()
                 .map(roles -> roles.get(0).asString()))
         .containsExactlyInAnyOrderElementsOf(
-            Stream.of(Role.values())
+            Stream.of(AccessLevel.values())
                 .filter(role -> endpoint.access() != Access.OPEN && role.allows(endpoint.access()))
-                .map(Role::toString)
+                .map(AccessLevel::toString)
                 .toList());
 
     JsonNode takes = operation.at("/requestBody/content/application~1json/schema");

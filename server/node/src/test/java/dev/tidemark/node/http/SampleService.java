@@ -120,7 +120,8 @@ class SampleService implements HttpService {
                   "n1", ShardSet.all(2), CollectionStatus.CopyState.IN_SYNC, 7, ShardSet.all(2))),
           List.of("http://127.0.0.1:1"),
           3,
-          Residency.ON_DEMAND);
+          Residency.ON_DEMAND,
+          5);
 
   static final SearchResponse ANSWER =
       new SearchResponse(

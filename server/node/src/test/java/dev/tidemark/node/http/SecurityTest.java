@@ -22,7 +22,7 @@ class SecurityTest {
 
   private final SampleService service = new SampleService();
 
-  private String issue(String name, Role role, String scope, int rate) throws IOException {
+  private String issue(String name, AccessLevel role, String scope, int rate) throws IOException {
     return "Authorization: Bearer "
         + TokenFile.issue(dir.resolve("tokens.json"), new Grant(name, role, List.of(scope), rate));
   }
@@ -58,7 +58,7 @@ class SecurityTest {
       ADMIN   | sho   | collections usage
       ADMIN   | shops*| collections usage
       """)
-  void aTokenAllowsExactlyItsRoleAndScope(Role role, String scope, String calls)
+  void aTokenAllowsExactlyItsRoleAndScope(AccessLevel role, String scope, String calls)
       throws IOException {
     String token = issue("a", role, scope, 0);
     try (TestServer server = withTokens()) {
@@ -73,7 +73,7 @@ class SecurityTest {
 
   @Test
   void onlyAnAdminChangesADefinitionThroughADraft() throws IOException {
-    String token = issue("a", Role.WRITE, "shop", 0);
+    String token = issue("a", AccessLevel.WRITE, "shop", 0);
     try (TestServer server = withTokens()) {
       String draft = "/v1/collections/shop/drafts/d";
       assertThat(
@@ -87,7 +87,7 @@ class SecurityTest {
 
   @Test
   void theListShowsOnlyATokensOwnCollections() throws IOException {
-    String token = issue("a", Role.SEARCH, "other", 0);
+    String token = issue("a", AccessLevel.SEARCH, "other", 0);
     try (TestServer server = withTokens()) {
       assertThat(server.send("GET /v1/collections", "", token).body())
           .contains("other")
@@ -97,9 +97,9 @@ class SecurityTest {
 
   @Test
   void tokensAreKeptHashedAndChangeWithoutARestart() throws Exception {
-    String old = issue("old", Role.ADMIN, "*", 0);
+    String old = issue("old", AccessLevel.ADMIN, "*", 0);
     try (TestServer server = withTokens()) {
-      String fresh = issue("new", Role.ADMIN, "*", 0);
+      String fresh = issue("new", AccessLevel.ADMIN, "*", 0);
       assertThat(Files.readString(dir.resolve("tokens.json")))
           .doesNotContain(fresh.substring(fresh.length() - 20));
       TokenFile.revoke(dir.resolve("tokens.json"), "old");
@@ -111,7 +111,7 @@ class SecurityTest {
 
   @Test
   void noTokenIsTakenWhileTheFileCannotBeOpened() throws Exception {
-    String token = issue("old", Role.ADMIN, "*", 0);
+    String token = issue("old", AccessLevel.ADMIN, "*", 0);
     Path file = dir.resolve("tokens.json");
     try (TestServer server = withTokens()) {
       Path aside = Files.move(file, dir.resolve("aside"));
@@ -133,7 +133,7 @@ class SecurityTest {
           "grant": {"name": "site", "role": "search", "collections": ["shop-*"], "requests_per_second": 5}}]}""");
     try (var tokens = new Tokens(file)) {
       assertThat(tokens.admit("bearer secret"))
-          .isEqualTo(new Grant("site", Role.SEARCH, List.of("shop-*"), 5));
+          .isEqualTo(new Grant("site", AccessLevel.SEARCH, List.of("shop-*"), 5));
     }
     Files.writeString(file, "");
     assertThatThrownBy(() -> new Tokens(file)).hasMessageContaining("tokens.json");
@@ -184,8 +184,8 @@ class SecurityTest {
 
   @Test
   void aMonitorTokenReadsNoRowInWhyADraftIsBlocked() throws IOException {
-    String monitor = issue("a", Role.MONITOR, "*", 0);
-    String search = issue("b", Role.SEARCH, "*", 0);
+    String monitor = issue("a", AccessLevel.MONITOR, "*", 0);
+    String search = issue("b", AccessLevel.SEARCH, "*", 0);
     String why =
         "rows cannot be converted: " + Wait.REPORTED + "row \"ann\" has \"+44 20\\\" 7946\"";
     var wait = new Wait(Wait.Cause.BUILDING, why, "mend it", null, null, null, 0, 0);

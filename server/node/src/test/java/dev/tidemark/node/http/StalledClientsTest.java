@@ -52,9 +52,9 @@ class StalledClientsTest {
 
   @Test
   void onlyALateClientGivesWayToOneOfItsOwnSize() throws InterruptedException {
-    Room room = Room.forRequests(100);
+    ByteBudget room = ByteBudget.forRequests(100);
     var evicted = new AtomicBoolean();
-    Room.Share slow = room.share();
+    ByteBudget.Share slow = room.share();
     slow.growTo(100);
     slow.awaitClient(1L << 30, () -> evicted.set(true));
     assertThat(fits(room)).isFalse();
@@ -66,7 +66,7 @@ class StalledClientsTest {
     assertThat(room.used()).isEqualTo(100);
   }
 
-  private static boolean fits(Room room) {
+  private static boolean fits(ByteBudget room) {
     try {
       room.share().growTo(100);
       return true;

@@ -21,7 +21,7 @@ class TokenFileTest {
   @TempDir Path dir;
 
   private static Grant admin(String name) {
-    return new Grant(name, Role.ADMIN, List.of("*"), 0);
+    return new Grant(name, AccessLevel.ADMIN, List.of("*"), 0);
   }
 
   @Test

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.entry.Patience;
-import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.entry.PeerHealth;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
@@ -48,7 +48,7 @@ class RaceTest {
         };
     return Race.run(
         wire,
-        new Peers(),
+        new PeerHealth(),
         List.of("a", "b"),
         new Race.Rules<>(
             call, new Patience(hedgeMs, hedgeMs), code -> code == ErrorCode.UNAVAILABLE));
@@ -91,7 +91,8 @@ class RaceTest {
         _ ->
             calls.getAndIncrement() == 0 ? hanging : CompletableFuture.completedFuture(new byte[1]);
     var rules = new Race.Rules<>(call, new Patience(1, 1), _ -> false);
-    var answer = new WeakReference<>(Race.run(wire, new Peers(), List.of("a", "b"), rules).join());
+    var answer =
+        new WeakReference<>(Race.run(wire, new PeerHealth(), List.of("a", "b"), rules).join());
     wire.eventLoop().submit(() -> {}).syncUninterruptibly(); // The hedge has left its stack.
 
     System.gc();
@@ -107,7 +108,7 @@ class RaceTest {
           return replies.get(id);
         };
     var rules = new Race.Rules<>(call, new Patience(hedgeMs, NEVER_MS), ErrorCode::leavesDoubt);
-    return Race.change(wire, new Peers(), List.of("a", "b"), rules, probe);
+    return Race.change(wire, new PeerHealth(), List.of("a", "b"), rules, probe);
   }
 
   @Test
@@ -144,7 +145,8 @@ class RaceTest {
         };
     var rules = new Race.Rules<>(call, new Patience(NEVER_MS, NEVER_MS), ErrorCode::leavesDoubt);
     race.complete(
-        Race.change(wire, new Peers(), List.of("a", "b"), rules, _ -> new CompletableFuture<>()));
+        Race.change(
+            wire, new PeerHealth(), List.of("a", "b"), rules, _ -> new CompletableFuture<>()));
     refuse("a", ErrorCode.TIMEOUT);
 
     assertThat(replies.get("b")).isCompletedExceptionally();
@@ -182,7 +184,7 @@ class RaceTest {
     final CompletableFuture<String> result =
         Race.change(
             wire,
-            new Peers(),
+            new PeerHealth(),
             List.of("a", "b"),
             new Race.Rules<>(this::call, new Patience(NEVER_MS, NEVER_MS), ErrorCode::leavesDoubt),
             _ -> {

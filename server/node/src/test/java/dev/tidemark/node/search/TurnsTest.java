@@ -189,8 +189,8 @@ class TurnsTest implements Turns.Cores {
 
   @Test
   void waitingCountsAgainstTheTimeout() {
-    assertThat(Intake.leftMs(5_000, 4_000)).isEqualTo(1_000);
-    assertThatThrownBy(() -> Intake.leftMs(5_000, 4_600))
+    assertThat(TurnRunner.leftMs(5_000, 4_000)).isEqualTo(1_000);
+    assertThatThrownBy(() -> TurnRunner.leftMs(5_000, 4_600))
         .hasFieldOrPropertyWithValue("code", ErrorCode.TIMEOUT);
   }
 }

@@ -84,7 +84,7 @@ final class Hedger {
 
   private <T> T run(String key, long bytes, Attempt<T> attempt, Consumer<T> discard, boolean recurs)
       throws IOException {
-    try (var race = new Attempts<>(threads, attempt, discard);
+    try (var race = new RunningAttempts<>(threads, attempt, discard);
         Trouble.Request _ = trouble.begin(hangMs(bytes))) {
       T result = run(key.substring(0, key.indexOf('/') + 1), bytes, race);
       trouble.succeeded();
@@ -97,7 +97,7 @@ final class Hedger {
     }
   }
 
-  private <T> T run(String folder, long bytes, Attempts<T> race)
+  private <T> T run(String folder, long bytes, RunningAttempts<T> race)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     IOException failure = new IOException("the store did not answer");
@@ -145,7 +145,7 @@ final class Hedger {
   }
 
   /** The next attempt to end, or null if it is time for another. */
-  private <T> @Nullable Future<T> await(Attempts<T> race, long bytes, boolean mayHedge)
+  private <T> @Nullable Future<T> await(RunningAttempts<T> race, long bytes, boolean mayHedge)
       throws InterruptedException {
     if (bytes <= SMALL_BYTES && mayHedge) {
       long slowMs = hedgeAfterMs(bytes);

@@ -220,24 +220,24 @@ public final class ObjectStore implements Closeable {
   public byte[] read(StoredObject object) throws IOException {
     checked(object);
     byte[] bytes = new byte[Math.toIntExact(object.length())];
-    complete(Transfer.into(object, bytes));
+    complete(ObjectTransfer.into(object, bytes));
     return bytes;
   }
 
   /** Throws unless the store has the object whole. It reads all of it, and keeps nothing. */
   public void verify(StoredObject object) throws IOException {
-    complete(new Transfer(object, (_, _) -> {}));
+    complete(new ObjectTransfer(object, (_, _) -> {}));
   }
 
   /**
    * Writes an object to {@code target}, which is not synced, and is deleted on failure.
    *
-   * @param progress see {@link Transfer#reportTo}
+   * @param progress see {@link ObjectTransfer#reportTo}
    */
   public void download(StoredObject object, Path target, LongConsumer progress) throws IOException {
     try {
       Files.deleteIfExists(target);
-      Transfer transfer = Transfer.into(object, Files.createFile(target));
+      ObjectTransfer transfer = ObjectTransfer.into(object, Files.createFile(target));
       transfer.reportTo(progress);
       complete(transfer);
     } catch (IOException | RuntimeException e) {
@@ -249,7 +249,7 @@ public final class ObjectStore implements Closeable {
   /**
    * Reads what a transfer lacks, and returns once it is whole. If this fails, it can be repeated.
    */
-  public void complete(Transfer transfer) throws IOException {
+  public void complete(ObjectTransfer transfer) throws IOException {
     StoredObject object = transfer.object;
     byte[] logged = object.logged();
     if (logged != null) {
@@ -296,7 +296,7 @@ public final class ObjectStore implements Closeable {
     }
     String key = restoredKey(object);
     try {
-      new Transfer(object, (_, _) -> {}).completeFrom(copyOf(object, key, 0));
+      new ObjectTransfer(object, (_, _) -> {}).completeFrom(copyOf(object, key, 0));
     } catch (LostObjectException earlier) {
       if (earlier.reason() != Reason.MISSING) {
         backend.delete(List.of(key));

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One attempt to complete a {@link Transfer} from one source.
+ * One attempt to complete a {@link ObjectTransfer} from one source.
  *
  * <p>The object's checksum does not say which range is wrong. So ranges are read again, the least
  * confirmed first, until it is met. The copy is corrupt only if several reads in a row give the
@@ -30,18 +30,18 @@ final class RangedRead {
   private static final long WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** What a range's last read gave, and how many in a row gave that. */
-  private record Streak(Range.Content content, int reads) {
+  private record Streak(TransferRange.Content content, int reads) {
     Streak then(Streak next) {
       return content.equals(next.content) ? new Streak(content, reads + 1) : next;
     }
   }
 
-  private final Transfer transfer;
+  private final ObjectTransfer transfer;
   private final StoredObject object;
   private final Source source;
-  private final Map<Range, Streak> streaks = new HashMap<>();
+  private final Map<TransferRange, Streak> streaks = new HashMap<>();
 
-  RangedRead(Transfer transfer, Source source) {
+  RangedRead(ObjectTransfer transfer, Source source) {
     this.transfer = transfer;
     this.object = transfer.object;
     this.source = source;
@@ -49,7 +49,7 @@ final class RangedRead {
 
   void run() throws IOException {
     transfer.streams.forEach(unfilled(), source.streams(), this::readRest);
-    List<Range> read = transfer.ranges;
+    List<TransferRange> read = transfer.ranges;
     // The more ranges there are, the longer the unluckiest takes to arrive undamaged.
     int maxRounds = Math.min(BAD_READS - 1 + read.size(), 4 * BAD_READS);
     for (int rounds = 1; !transfer.isWhole(); rounds++) {
@@ -65,34 +65,34 @@ final class RangedRead {
     }
   }
 
-  private List<Range> unfilled() {
+  private List<TransferRange> unfilled() {
     return transfer.ranges.stream().filter(range -> !range.isFull()).toList();
   }
 
   /** A range that ended early is surely wrong, so while there is one the others are left alone. */
-  private List<Range> leastConfirmed() {
-    List<Range> cutShort = unfilled();
-    List<Range> suspects = cutShort.isEmpty() ? transfer.ranges : cutShort;
+  private List<TransferRange> leastConfirmed() {
+    List<TransferRange> cutShort = unfilled();
+    List<TransferRange> suspects = cutShort.isEmpty() ? transfer.ranges : cutShort;
     int least = suspects.stream().mapToInt(this::reads).min().orElseThrow();
     return suspects.stream().filter(range -> reads(range) == least).toList();
   }
 
-  private int reads(Range range) {
+  private int reads(TransferRange range) {
     return Objects.requireNonNull(streaks.get(range)).reads();
   }
 
-  private String flawOf(Range range) {
+  private String flawOf(TransferRange range) {
     return range.isFull()
         ? "fails its checksum: its CRC-32C is " + transfer.crc32c()
         : "ends after " + range.next() + " of its " + object.length() + " bytes";
   }
 
-  private void readAgain(Range range) throws IOException {
+  private void readAgain(TransferRange range) throws IOException {
     transfer.clear(range);
     readRest(range);
   }
 
-  private void readRest(Range range) throws IOException {
+  private void readRest(TransferRange range) throws IOException {
     long position = range.next();
     if (position == range.end) {
       return;

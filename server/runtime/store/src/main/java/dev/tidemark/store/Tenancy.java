@@ -44,9 +44,12 @@ public final class Tenancy {
   private static final String PROBE = "probe";
 
   /** What the note of a lone coordinator's count begins with. */
-  private static final String TALLY = "tally-";
+  private static final String GENERATION = "tally-"; // Its name in 0.5.0.
 
-  /** For each group, the members that were replaced, its tally, and whether it is evicted. */
+  /**
+   * For each group, the members that were replaced, its directory's generation, and whether it is
+   * evicted.
+   */
   static final String GROUPS = "groups/";
 
   /** For each group, where its members have listened. */
@@ -154,9 +157,9 @@ public final class Tenancy {
   }
 
   /**
-   * Adds to a coordinator group's notes, and returns them all. It deletes the tallies that {@code
-   * notes} lacks and has a higher one than. That takes a listing, which {@link #IS_EVICTED}, {@link
-   * #ADD_ONLY} and {@link #FIND_ONLY} do without.
+   * Adds to a coordinator group's notes, and returns them all. It deletes the generations that
+   * {@code notes} lacks and has a higher one than. That takes a listing, which {@link #IS_EVICTED},
+   * {@link #ADD_ONLY} and {@link #FIND_ONLY} do without.
    */
   public List<String> exchangeNotes(long group, List<String> notes) throws IOException {
     if (isEvicted(group)) {
@@ -175,7 +178,7 @@ public final class Tenancy {
     } else if (named.remove(ADD_ONLY)) {
       reply = marked ? addUntilRefused(place, group, named) : List.of();
     } else {
-      reply = listAndAdd(place, group, marked ? notes : withoutTallies(notes));
+      reply = listAndAdd(place, group, marked ? notes : withoutGenerations(notes));
     }
     // A volume may have been unmounted meanwhile, and a bare mount point lacks every note.
     return marked && (!own.isMountable() || marks.hasMark(group)) ? with(MARKED, reply) : reply;
@@ -217,10 +220,10 @@ public final class Tenancy {
   private static List<String> listAndAdd(Backend place, long group, List<String> notes)
       throws IOException {
     List<String> all = addTo(read(place, GROUPS, group), place, prefix(GROUPS, group), notes);
-    long highest = tally(notes);
+    long highest = generation(notes);
     List<String> outdated =
         all.stream()
-            .filter(note -> isTally(note) && countOf(note) < highest && !notes.contains(note))
+            .filter(note -> isGeneration(note) && countOf(note) < highest && !notes.contains(note))
             .map(note -> prefix(GROUPS, group) + note)
             .toList();
     if (!outdated.isEmpty()) {
@@ -229,25 +232,25 @@ public final class Tenancy {
     return all;
   }
 
-  public static String tallyNote(long count) {
-    return TALLY + count;
+  public static String generationNote(long count) {
+    return GENERATION + count;
   }
 
   /** The highest count among a group's notes, or 0. */
-  public static long tally(List<String> notes) {
-    return notes.stream().filter(Tenancy::isTally).mapToLong(Tenancy::countOf).max().orElse(0);
+  public static long generation(List<String> notes) {
+    return notes.stream().filter(Tenancy::isGeneration).mapToLong(Tenancy::countOf).max().orElse(0);
   }
 
-  public static List<String> withoutTallies(List<String> notes) {
-    return notes.stream().filter(note -> !isTally(note)).toList();
+  public static List<String> withoutGenerations(List<String> notes) {
+    return notes.stream().filter(note -> !isGeneration(note)).toList();
   }
 
-  private static boolean isTally(String note) {
-    return note.matches(TALLY + "[0-9]{1,18}");
+  private static boolean isGeneration(String note) {
+    return note.matches(GENERATION + "[0-9]{1,18}");
   }
 
-  private static long countOf(String tallyNote) {
-    return Long.parseLong(tallyNote.substring(TALLY.length()));
+  private static long countOf(String generationNote) {
+    return Long.parseLong(generationNote.substring(GENERATION.length()));
   }
 
   private static void add(Backend place, String folder, long group, Collection<String> notes)

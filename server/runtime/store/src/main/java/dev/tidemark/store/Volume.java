@@ -56,7 +56,7 @@ public interface Volume extends Closeable {
   /** Whether a file begins with the object's bytes. It reads them all. */
   default boolean holds(String key, StoredObject object) throws IOException {
     try {
-      new Transfer(object, (_, _) -> {}).completeFrom(sourceOf(key, object));
+      new ObjectTransfer(object, (_, _) -> {}).completeFrom(sourceOf(key, object));
       return true;
     } catch (LostObjectException _) {
       return false;

@@ -5,6 +5,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** Coordinators have no access to the store, so nodes and workers reach the archive for them. */
@@ -21,8 +22,12 @@ public final class ArchiveRelay {
 
   /** What a process with a store serves on its {@link CoordinatorLink}. */
   public static Supplier<Handlers> to(Store store) {
+    var heard = new AtomicReference<>(ArchiveEnd.Heard.NOTHING);
     return () ->
         new Handlers()
+            .receive(ArchiveEnd.TOPIC, (_, end) -> heard.set(heard.get().then(end)))
+            .serveAnyCluster(
+                ArchiveEnd.ASK, (_, _) -> CompletableFuture.completedFuture(heard.get()))
             .serve(
                 METHOD,
                 (_, request) ->

@@ -171,8 +171,11 @@ public final class CoordinatorLink implements AutoCloseable {
     if (isAmongStrangers()) {
       return Optional.ofNullable(belonging.whyAmongStrangers());
     }
+    // The flags may still have the address of a member that was replaced.
+    var group = new HashMap<>(dialers);
+    group.keySet().removeIf(address -> !members.isEmpty() && !members.contains(address));
     List<String> silent =
-        dialers.entrySet().stream()
+        group.entrySet().stream()
             .filter(each -> !each.getValue().isOpen())
             .map(Map.Entry::getKey)
             .map(
@@ -180,7 +183,7 @@ public final class CoordinatorLink implements AutoCloseable {
                     names.containsKey(address) ? names.get(address) + " at " + address : address)
             .sorted()
             .toList();
-    String who = 2 * silent.size() < dialers.size() ? "a minority" : "a majority";
+    String who = 2 * silent.size() < group.size() ? "a minority" : "a majority";
     return isConnected() || silent.isEmpty()
         ? Optional.empty()
         : Optional.of(

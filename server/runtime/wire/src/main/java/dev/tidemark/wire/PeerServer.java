@@ -222,8 +222,13 @@ public final class PeerServer {
             });
   }
 
-  private synchronized List<Connection> strangers() {
-    return links.keySet().stream().filter(link -> !link.isOwnCluster()).toList();
+  /** Every process that is connected, of whichever cluster. */
+  public synchronized List<Connection> links() {
+    return List.copyOf(links.keySet());
+  }
+
+  private List<Connection> strangers() {
+    return links().stream().filter(link -> !link.isOwnCluster()).toList();
   }
 
   /** Tells present and future peers of the service's cells. */

@@ -103,6 +103,20 @@ class CoordinatorLinkTest {
   }
 
   @Test
+  void aMemberThatWasReplacedIsNotCountedAsAbsent() throws Exception {
+    var c = new Coordinator("c");
+    var d = new Coordinator("d");
+    List.of(c, d, a)
+        .forEach(each -> each.server.announce(List.of(a.address, c.address, d.address)));
+    next(c.joined);
+    next(d.joined);
+    b.wire.close();
+    c.wire.close();
+
+    assertRefused(link.call(CONFIRM, 1_000), ErrorCode.UNAVAILABLE, "a minority is down");
+  }
+
+  @Test
   void aCallWhoseCallerHasGoneIsNotSentToTheNextLeader() throws Exception {
     link.call(CONFIRM, PATIENCE_MS).cancel(false);
     var later = link.call(new Call.Confirm(List.of()), PATIENCE_MS);

@@ -45,7 +45,7 @@ final class BigCluster implements AutoCloseable {
             .memory(plan.nodeBytes())
             .store(locationAt(workers.url()))
             .nodesReachStoreAt(locationAt(nodes.url()))
-            .arguments(Role.WORKER, conditions)
+            .arguments(Role.WORKER, conditions, "--slots=" + plan.workerSlots())
             .arguments(Role.NODE, conditions, engine)
             .jvmFlags(Role.WORKER, "-Xmx" + (plan.workerHeapBytes() >> 20) + "m")
             .faultHooks(true)

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the trials do to a cluster, and the figures that each step gives. */
 final class BigSteps {
@@ -78,8 +79,11 @@ final class BigSteps {
     figure("the slowest of three segments is served after, s", slowest);
   }
 
-  /** The node's streams are slowed and the worker's freed, so that the time goes into loading. */
-  void slowReplacement(OpaqueFiles files) {
+  /**
+   * The node's streams are made so many times slower and the worker's are freed, so that the time
+   * goes into loading.
+   */
+  void slowReplacement(OpaqueFiles files, int slowdown) {
     begin("uploads");
     long free = plan.nodeBytes() - cluster.status().bytes();
     int count = (int) Math.round(2.5 * free / plan.segmentBytes());
@@ -87,16 +91,25 @@ final class BigSteps {
     Runnable one = files.prepareToReplace(large.subList(0, 1), plan.segmentBytes());
     Runnable many = files.prepareToReplace(large.subList(1, 1 + count), plan.segmentBytes());
     cluster.setStoreConditions("w1", "none");
-    cluster.setStoreConditions("n1", "request_mb_s=" + plan.streamMbS() / 4);
+    cluster.setStoreConditions("n1", "request_mb_s=" + plan.streamMbS() / slowdown);
     begin("the slow replacement");
     double alone = secondsOf(one);
-    figure("one slow load alone, s", alone);
-    figure("replacing 2.5 times the free memory, over that load", secondsOf(many) / alone);
+    String streams = "streams " + slowdown + " times slower: ";
+    figure(streams + "one load alone, s", alone);
+    BigCluster.Moved before = cluster.moved();
+    double seconds = secondsOf(many);
+    BigCluster.Moved moved = cluster.moved().since(before);
+    figure(streams + "replacing 2.5 times the free memory, over that load", seconds / alone);
+    figure(
+        streams + "the store then sent, MB/s",
+        (moved.readByWorkers() + moved.readByNodes()) / 1e6 / seconds);
     cluster.setStoreConditions("w1", "");
     cluster.setStoreConditions("n1", "");
   }
 
   void importRows(BuiltInRows rows) {
+    List<LocalProcess> extra =
+        Stream.generate(cluster.local()::addWorker).limit(plan.importWorkers() - 1L).toList();
     begin("the import");
     Duration before = cluster.local().usage().cpu();
     double seconds = secondsOf(() -> rows.fillTo((long) (FULL * plan.nodeBytes())));
@@ -104,6 +117,8 @@ final class BigSteps {
     figure("rows imported, millions", rows.importedRows() / 1e6);
     figure("the import and its compactions, s", seconds);
     figure("rows imported for each CPU-second", 1e3 * rows.importedRows() / cpu.toMillis());
+    extra.forEach(LocalProcess::stop);
+    cluster.await("one worker is left", () -> cluster.admin().cluster().workers() == 1);
   }
 
   /** The pipeline's own reading and building is not timed. */

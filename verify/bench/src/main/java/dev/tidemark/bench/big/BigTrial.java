@@ -75,7 +75,8 @@ public enum BigTrial {
       case OpaqueFiles files -> {
         steps.wideSeal(files, shards);
         steps.singleSegments(files);
-        steps.slowReplacement(files);
+        steps.slowReplacement(files, 4);
+        steps.slowReplacement(files, 32);
         steps.compaction(files);
       }
       case BuiltInRows rows -> {

@@ -10,8 +10,11 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.bench.run.Parallel;
 import dev.tidemark.bench.workload.Vocabulary;
 import dev.tidemark.bench.workload.Zipf;
+import dev.tidemark.engine.ShardHash;
+import dev.tidemark.local.Role;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -38,16 +41,18 @@ final class BuiltInRows implements BigCollection {
   private static final int MARK_PERIOD = 2_048;
 
   private static final int MAX_BATCH_ROWS = 50_000;
-  private static final int BATCHES_AT_ONCE = 4;
+  private static final int BATCHES_PER_WORKER = 4;
 
   private final BigCluster cluster;
   private final Sums sums;
+  private final int shards;
   private final AtomicLong lastSmall = new AtomicLong(1L << 40);
   private final AtomicLong imported = new AtomicLong();
 
   BuiltInRows(BigCluster cluster, Sums sums, int shards, int copies) {
     this.cluster = cluster;
     this.sums = sums;
+    this.shards = shards;
     cluster.admin().create(NAME, CreateRequest.of(shards, copies, FIELDS));
   }
 
@@ -70,11 +75,21 @@ final class BuiltInRows implements BigCollection {
   private void importRows(long count) {
     long end = imported.get() + count;
     long batch = Math.clamp(cluster.plan().segmentBytes() / 1_000, 1, MAX_BATCH_ROWS);
+    int parts = cluster.plan().byShard() ? shards : 1;
+    var batches = new ArrayList<LongStream>();
+    for (long from = imported.get(); from < end; from += parts * batch) {
+      for (int part = 0; part < parts; part++) {
+        batches.add(
+            partOf(LongStream.range(from, Math.min(end, from + parts * batch)), part, parts));
+      }
+    }
     Parallel.forEach(
-        LongStream.iterate(imported.get(), at -> at < end, at -> at + batch).boxed().toList(),
-        BATCHES_AT_ONCE,
-        from -> write(LongStream.range(from, Math.min(end, from + batch))));
+        batches, BATCHES_PER_WORKER * cluster.local().processes(Role.WORKER).size(), this::write);
     imported.set(end);
+  }
+
+  private static LongStream partOf(LongStream numbers, int part, int parts) {
+    return numbers.filter(number -> ShardHash.shard(Long.toString(number), parts) == part);
   }
 
   @Override
@@ -92,7 +107,10 @@ final class BuiltInRows implements BigCollection {
   }
 
   private void write(LongStream numbers) {
-    write(numbers, new StringBuilder());
+    long[] all = numbers.toArray();
+    if (all.length > 0) {
+      write(LongStream.of(all), new StringBuilder());
+    }
   }
 
   private long write(LongStream fresh, StringBuilder lines) {

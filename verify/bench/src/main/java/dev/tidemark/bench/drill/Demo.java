@@ -162,7 +162,7 @@ public record Demo(long seed, Consumer<String> narrator) {
       CollectionStatus status = Steps.status(run, first(run));
       Audit audit = run.auditor().audit();
       narrator.accept(
-          "  %s is at version %d, through seal %d. %,d answers checked, %d wrong."
+          "  %s is at version %d, through change %d. %,d answers checked, %d wrong."
               .formatted(
                   status.name(),
                   status.current().version(),

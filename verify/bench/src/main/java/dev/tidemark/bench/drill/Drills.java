@@ -43,7 +43,12 @@ public final class Drills {
   /** The workload's drill, if it has one. Bad settings give an {@link IllegalArgumentException}. */
   public static @Nullable Drill of(Workload workload) {
     JsonNode drill = workload.drill();
-    return drill == null ? null : convert(drill);
+    if (drill == null) {
+      return null;
+    }
+    Drill read = convert(drill);
+    read.requireFits(workload);
+    return read;
   }
 
   private static Drill convert(JsonNode drill) {

@@ -26,7 +26,7 @@ record TimedFault(Action action, String victim, int second, int seconds) {
   private static final int DEFAULT_SECONDS = 5;
   private static final Pattern FORM =
       Pattern.compile(
-          "(kill|stop|pause|cut):(leader|follower|worker|node|all|[cwn]\\d+)@(\\d{1,6})(?:\\+(\\d{1,6}))?");
+          "(kill|stop|pause|cut|wipe):(leader|follower|worker|node|all|coordinators|[cwn]\\d+)@(\\d{1,6})(?:\\+(\\d{1,6}))?");
 
   enum Action {
     KILL,
@@ -34,13 +34,17 @@ record TimedFault(Action action, String victim, int second, int seconds) {
     STOP,
     PAUSE,
     /** It exchanges nothing with the other processes. Clients and the store still reach it. */
-    CUT
+    CUT,
+    /** Of all the coordinators at once, as {@link LostCoordinators} has it. */
+    WIPE
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static TimedFault parse(String text) {
     Matcher parts = FORM.matcher(text);
-    if (!parts.matches() || (parts.group(2).equals(ALL) && !parts.group(1).equals("stop"))) {
+    if (!parts.matches()
+        || (parts.group(2).equals(ALL) && !parts.group(1).equals("stop"))
+        || parts.group(1).equals("wipe") != parts.group(2).equals("coordinators")) {
       throw new IllegalArgumentException(
           text + " is no fault: write one as in kill:leader@20, or pause:node@20+10");
     }
@@ -58,13 +62,14 @@ record TimedFault(Action action, String victim, int second, int seconds) {
     Set<String> all = Set.of("*");
     switch (action) {
       case KILL -> process.kill();
+      case WIPE -> process.wipe();
       case STOP -> process.stop();
       case PAUSE -> process.pause();
       case CUT -> process.setFaults(new FaultPlan(all, all, Map.of(), 0, store, Map.of()));
     }
     Clock.sleep(Duration.ofSeconds(seconds));
     switch (action) {
-      case KILL, STOP -> process.start();
+      case KILL, WIPE, STOP -> process.start();
       case PAUSE -> process.resume();
       case CUT -> process.setFaults(Testbed.storeFaults(store));
     }

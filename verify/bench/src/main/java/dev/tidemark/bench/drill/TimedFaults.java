@@ -1,17 +1,20 @@
 package dev.tidemark.bench.drill;
 
+import dev.tidemark.bench.prices.RestoreCheck;
 import dev.tidemark.bench.report.Distribution;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.run.Clock;
 import dev.tidemark.bench.run.Drill;
 import dev.tidemark.bench.run.Run;
 import dev.tidemark.bench.run.Tally;
+import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.RollingRestart;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.status.NodeStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +35,15 @@ record TimedFaults(List<TimedFault> faults) implements Drill {
   }
 
   @Override
+  public void requireFits(Workload workload) {
+    long wipes = faults.stream().filter(fault -> fault.action() == TimedFault.Action.WIPE).count();
+    if (wipes > (workload.prices() != null && workload.cluster().cells() == 1 ? 1 : 0)) {
+      throw new IllegalArgumentException(
+          "only prices takes wipe:coordinators, once, and in one cell");
+    }
+  }
+
+  @Override
   public void perform(Run run) {
     Set<String> afflicted = ConcurrentHashMap.newKeySet();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -42,9 +54,17 @@ record TimedFaults(List<TimedFault> faults) implements Drill {
   }
 
   private void inflict(Run run, TimedFault fault, Set<String> afflicted) {
-    boolean inTime = run.schedule().reachSecond(fault.second());
+    boolean wipes = fault.action() == TimedFault.Action.WIPE;
+    int notice = wipes ? (int) RestoreCheck.ALLOWED_LOSS.toSeconds() : 0;
+    boolean inTime = run.schedule().reachSecond(fault.second() - notice);
     run.tally().require("every fault falls within the run", inTime, "at " + fault.second() + " s");
     if (!inTime) {
+      return;
+    }
+    if (wipes) {
+      String name = "wipe at " + fault.second() + " s";
+      run.afterwards(report -> conclude(report, run.tally(), fault, name));
+      new LostCoordinators(run, name, Duration.ofSeconds(fault.seconds())).inflict();
       return;
     }
     if (fault.victim().equals(TimedFault.ALL)) {

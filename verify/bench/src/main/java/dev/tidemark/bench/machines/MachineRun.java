@@ -21,7 +21,7 @@ import dev.tidemark.bench.workload.Part;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.ClusterFile;
-import dev.tidemark.local.Share;
+import dev.tidemark.local.MachineShare;
 import dev.tidemark.local.Topology;
 import dev.tidemark.local.Topology.Machine;
 import dev.tidemark.model.ErrorCode;
@@ -80,7 +80,7 @@ public final class MachineRun {
    *
    * @param dir that of {@code up}. Generators keep their records of writes there too.
    */
-  public MachineRun(Share share, Path dir, Workload workload, Consumer<String> progress) {
+  public MachineRun(MachineShare share, Path dir, Workload workload, Consumer<String> progress) {
     if (workload.drill() != null || !workload.cluster().store().isEmpty()) {
       throw new IllegalArgumentException(
           "drills and cluster.store need a cluster that the benchmark starts itself");

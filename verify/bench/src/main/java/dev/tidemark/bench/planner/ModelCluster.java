@@ -1,8 +1,8 @@
 package dev.tidemark.bench.planner;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
@@ -121,7 +121,7 @@ final class ModelCluster implements Planner.Io, AutoCloseable {
   }
 
   @Override
-  public void append(Batch batch) {
+  public void append(RecordBatch batch) {
     after(
         COMMIT_MS,
         () -> {

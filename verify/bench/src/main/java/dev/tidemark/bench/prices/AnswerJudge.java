@@ -40,7 +40,7 @@ final class AnswerJudge {
     }
   }
 
-  private record Waiting(Asked asked, long through, long writesSent, Runnable judgement) {}
+  private record Waiting(Asked asked, Target at, long writesSent, Runnable judgement) {}
 
   private final Dataset dataset;
   private final WriteHistory history;
@@ -50,7 +50,9 @@ final class AnswerJudge {
   private final Deque<Asked> open = new ArrayDeque<>();
 
   private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private Target newest;
+
+  /** Another thread may read it. */
+  private volatile Target newest;
 
   /** Every write up to this change is known. */
   private long knownThrough;
@@ -77,9 +79,10 @@ final class AnswerJudge {
   /** Takes an answer that has just arrived. {@code judged} runs once its writes are all known. */
   void answered(Asked asked, SearchResponse response, Depth depth, Runnable judged) {
     Supplier<String> where = describe(asked, response.version(), response.through());
+    var at = new Target(response.version(), response.through());
     Runnable judgement;
     try {
-      observe(asked, new Target(response.version(), response.through()));
+      observe(asked, at);
       ShopAnswer answer = ShopAnswer.read(dataset, asked.search, response);
       judgement =
           () -> {
@@ -90,23 +93,31 @@ final class AnswerJudge {
       auditor.report(where.get(), violation);
       judgement = () -> {};
     }
-    waiting.add(new Waiting(asked, response.through(), history.sentCount(), judgement));
+    waiting.add(new Waiting(asked, at, history.sentCount(), judgement));
     catchUp();
   }
 
   /** Judges what can be judged by now. Call it whenever a write's outcome has become known. */
   void catchUp() {
-    while (!waiting.isEmpty() && history.hasDecided(waiting.element().writesSent)) {
+    while (!waiting.isEmpty() && canJudge(waiting.element())) {
       Waiting next = waiting.remove();
       next.judgement.run();
       next.asked.closed = true;
-      knownThrough = Math.max(knownThrough, next.through);
+      knownThrough = Math.max(knownThrough, next.at.through());
     }
     while (!open.isEmpty() && open.element().closed) {
       open.remove();
     }
     long needed = open.isEmpty() ? knownThrough : open.element().floor.through();
     history.forgetThrough(Math.min(knownThrough, needed));
+  }
+
+  private boolean canJudge(Waiting answer) {
+    return history.hasDecided(answer.writesSent) && history.lost.areKnownAt(answer.at.version());
+  }
+
+  long newestVersion() {
+    return newest.version();
   }
 
   /** How many answers wait for the outcome of a write. */
@@ -123,7 +134,13 @@ final class AnswerJudge {
     }
     for (Target other : List.of(asked.floor, newest)) {
       int byThrough = Long.compare(seen.through(), other.through());
-      if (byThrough != 0 && byThrough != Long.compare(seen.version(), other.version())) {
+      // Only a restore may give a later version fewer writes.
+      boolean acrossRestore =
+          history.lost.isAfterRestore(seen.version())
+              != history.lost.isAfterRestore(other.version());
+      if (!acrossRestore
+          && byThrough != 0
+          && byThrough != Long.compare(seen.version(), other.version())) {
         throw new Violation(Breach.WATERMARK, "another answer had " + other);
       }
     }

@@ -60,6 +60,8 @@ final class FreshnessProbe {
       lane.meters.freshness().finished(shop.name(), WriteCall.KIND, due);
       lane.listener.served(shop.name(), change, due, savedAt, answered.getLast());
       ended.run();
+    } else if (shop.history.lost.include(change)) {
+      ended.run();
     } else if (lane.schedule.isGraceOver()) {
       lane.meters.freshness().neverFinished(shop.name(), WriteCall.KIND, due);
       ended.run();

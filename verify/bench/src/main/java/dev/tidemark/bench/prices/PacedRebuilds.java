@@ -16,12 +16,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /**
  * Rebuilds the collections' largest index in turn, at a fixed pace and whatever became of earlier
  * rebuilds. Both analyzers give the same terms for these words, so no answer may change.
  */
-record PacedRebuilds(Run run, double minutesForAll) {
+record PacedRebuilds(Run run, double minutesForAll, List<ShopState> shops) {
   private static final IndexSettings STANDARD = new IndexSettings.Text("standard");
   private static final IndexSettings FOLDED = new IndexSettings.Text("folded");
   private static final Duration POLL = Duration.ofMillis(100);
@@ -49,32 +50,47 @@ record PacedRebuilds(Run run, double minutesForAll) {
   }
 
   private void rebuild(String collection, IndexSettings settings) {
-    Admin admin = run.testbed().admin();
-    long start = System.nanoTime();
-    var replies = new ArrayList<CollectionStatus>(1);
-    boolean done =
-        Clock.await(
-                LIMIT,
-                POLL,
-                () -> replies.add(admin.setIndex(collection, Dataset.DESCRIPTION, settings)))
-            && awaitService(replies.getFirst(), LIMIT.minusNanos(System.nanoTime() - start));
+    boolean done = askAndAwait(collection, settings, Clock.after(LIMIT));
     run.tally().count(done ? "rebuilds" : "rebuilds unfinished");
     run.tally().require("every rebuild is served, and the old index freed", done, collection);
   }
 
-  private boolean awaitService(CollectionStatus asked, Duration limit) {
+  /** New settings can be lost to a restore as a write can, and are then asked for again. */
+  private boolean askAndAwait(String collection, IndexSettings settings, long deadline) {
+    Admin admin = run.testbed().admin();
+    var replies = new ArrayList<CollectionStatus>(1);
+    if (!await(
+        deadline, () -> replies.add(admin.setIndex(collection, Dataset.DESCRIPTION, settings)))) {
+      return false;
+    }
+    CollectionStatus asked = replies.getFirst();
+    LostWrites lost = lostOf(collection);
+    boolean mayBeLost = lost.isBeforeRestore(asked.current().version());
     var timer = new FreeTimer(run.meters().freeing(), asked);
     var served = new AtomicBoolean();
-    return Clock.await(
-        limit,
-        POLL,
+    return await(
+        deadline,
         () -> {
-          CollectionStatus now = run.testbed().admin().status(asked.name());
+          CollectionStatus now = admin.status(collection);
+          if (mayBeLost && !now.indexes().equals(asked.indexes())) {
+            run.tally().count("rebuilds lost");
+            return askAndAwait(collection, settings, deadline);
+          }
           timer.observe(now, !served.get());
           if (Rebuilder.isServed(asked, now)) {
             served.set(true);
           }
           return served.get() && timer.isIdle();
         });
+  }
+
+  private LostWrites lostOf(String collection) {
+    ShopState shop =
+        shops.stream().filter(each -> each.name().equals(collection)).findAny().orElseThrow();
+    return shop.history.lost;
+  }
+
+  private static boolean await(long deadline, BooleanSupplier condition) {
+    return Clock.await(Duration.ofNanos(deadline - System.nanoTime()), POLL, condition);
   }
 }

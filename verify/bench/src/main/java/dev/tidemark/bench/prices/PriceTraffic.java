@@ -45,9 +45,14 @@ public final class PriceTraffic implements OfferedTraffic {
   public List<Runnable> tasks() {
     var tasks = new ArrayList<Runnable>(List.of(this::offer));
     if (settings.rebuildMinutes() > 0) {
-      tasks.add(new PacedRebuilds(run, settings.rebuildMinutes())::keepRebuilding);
+      tasks.add(new PacedRebuilds(run, settings.rebuildMinutes(), shops)::keepRebuilding);
     }
     return tasks;
+  }
+
+  /** From now on, a restore may lose the writes that are acknowledged. A run can have only one. */
+  public RestoreCheck expectRestore() {
+    return new RestoreCheck(run, shops);
   }
 
   private void offer() {

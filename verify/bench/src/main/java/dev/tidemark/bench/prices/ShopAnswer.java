@@ -86,6 +86,11 @@ record ShopAnswer(
 
   /** Requires each hit, and each row that a look-up named, to be as it was at {@code through}. */
   void checkRows(WriteHistory history) {
+    if (history.lost.isAfterRestore(version)
+        ? history.lost.include(through)
+        : history.lost.isAfterRestore(through)) {
+      throw new Violation(Breach.WATERMARK, "its version and its last change are of two histories");
+    }
     for (Listing hit : hits) {
       Listing saved = history.rowAt(hit.row(), through);
       if (!hit.equals(saved)) {

@@ -23,6 +23,7 @@ final class ShopState {
   private List<String> entries;
   private long entriesAskedAt = System.nanoTime();
   private long savedWrites;
+  private volatile long lastSaved;
 
   /** A collection that has been loaded, and is served at {@code current} by these entries. */
   ShopState(
@@ -60,8 +61,14 @@ final class ShopState {
     }
   }
 
-  void countSavedWrite() {
+  void countSavedWrite(long change) {
     savedWrites++;
+    lastSaved = change;
+  }
+
+  /** The change number that was acknowledged last. Any thread may ask. */
+  long lastSaved() {
+    return lastSaved;
   }
 
   long savedWrites() {

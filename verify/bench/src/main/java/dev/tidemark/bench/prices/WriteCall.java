@@ -72,7 +72,7 @@ final class WriteCall extends RetriedCall {
     long change = REPLY.<WriteResponse>readValue(reply).change();
     lane.meters.saves().finished(shop.name(), KIND, due);
     lane.meters.tally().count(Report.BATCHES_SAVED);
-    shop.countSavedWrite();
+    shop.countSavedWrite(change);
     try {
       shop.history.saved(sent, change);
     } catch (Violation violation) {

@@ -46,6 +46,8 @@ final class WriteHistory {
 
   private record SavedEdit(long change, RowEdit edit) {}
 
+  final LostWrites lost = new LostWrites();
+
   private final Dataset dataset;
 
   /** Each row, packed, before its {@link #recent} edits. */
@@ -61,7 +63,9 @@ final class WriteHistory {
   private final Deque<Sent> undecided = new ArrayDeque<>();
 
   private long sentCount;
-  private long newestChange;
+
+  /** Another thread may read it. */
+  private volatile long newestChange;
 
   /** A collection that holds all its rows as they were loaded, by changes up to {@code through}. */
   WriteHistory(Dataset dataset, long through) {
@@ -85,6 +89,7 @@ final class WriteHistory {
    */
   void saved(Sent write, long change) {
     decide(write, change);
+    lost.acknowledged(change);
     boolean ordered = true;
     for (RowEdit edit : write.edits) {
       ordered &= insert(new SavedEdit(change, edit));
@@ -106,11 +111,13 @@ final class WriteHistory {
 
   /** Records that an answer named this change, so that later writes must get higher numbers. */
   void seen(long change) {
-    newestChange = Math.max(newestChange, change);
+    if (change > newestChange) {
+      newestChange = change;
+    }
   }
 
   long newestChange() {
-    return newestChange;
+    return lost.lastKeptUpTo(newestChange);
   }
 
   long sentCount() {
@@ -126,7 +133,8 @@ final class WriteHistory {
   @Nullable Listing rowAt(int row, long through) {
     Listing listing = Listing.unpack(row, base[row]);
     for (SavedEdit saved : recent.getOrDefault(row, List.of())) {
-      if (saved.change <= through) {
+      if (saved.change <= through
+          && !(lost.isAfterRestore(through) && lost.include(saved.change))) {
         listing = saved.edit.applyTo(listing, dataset);
       }
     }
@@ -147,7 +155,7 @@ final class WriteHistory {
    */
   OptionalLong firstDueAfter(long through) {
     for (Sent write : remembered) {
-      if (write.change > through) {
+      if (write.change > through && !lost.include(write.change)) {
         return OptionalLong.of(write.due);
       }
     }
@@ -156,6 +164,9 @@ final class WriteHistory {
 
   /** Call once every write up to {@code change} is known, and no earlier state is needed again. */
   void forgetThrough(long change) {
+    if (lost.isBeforeRestore(change)) {
+      return;
+    }
     while (!remembered.isEmpty() && remembered.element().change <= change) {
       for (RowEdit edit : remembered.remove().edits) {
         int row = edit.row();

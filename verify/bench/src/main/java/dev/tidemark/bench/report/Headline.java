@@ -10,7 +10,11 @@ import java.util.Objects;
 record Headline(Report report) {
   private static final int MOST_FAILURES_NAMED = 5;
   private static final List<String> FIGURES =
-      List.of(Report.SLOWEST_SAVE, Report.FILL_AFTER_LOADING);
+      List.of(
+          Report.SLOWEST_SAVE,
+          Report.OLDEST_LOST_WRITE,
+          Report.WRITES_BACK,
+          Report.FILL_AFTER_LOADING);
 
   String text() {
     Workload workload = report.workload();

@@ -56,6 +56,9 @@ public record Report(
   /** How the name of that figure of a fault ends. */
   public static final String SLOWEST_SAVE = ": slowest save, ms";
 
+  public static final String OLDEST_LOST_WRITE = ": age of the oldest lost write, ms";
+  public static final String WRITES_BACK = ": from the command to the first save, s";
+
   public Report {
     staleness = Objects.requireNonNullElseGet(staleness, () -> new Stopwatch(0).timings());
     stages = Objects.requireNonNullElse(stages, Stages.NONE);

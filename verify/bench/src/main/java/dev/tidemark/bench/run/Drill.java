@@ -1,5 +1,7 @@
 package dev.tidemark.bench.run;
 
+import dev.tidemark.bench.workload.Workload;
+
 /** Something done to a cluster while a workload's load runs, and what must come of it. */
 public interface Drill {
   /**
@@ -7,6 +9,9 @@ public interface Drill {
    * load stops when this returns, or at the workload's own end if that is sooner.
    */
   void perform(Run run);
+
+  /** Throws an {@link IllegalArgumentException} if it cannot be done to this workload. */
+  default void requireFits(Workload workload) {}
 
   /** Whether searches should stay within the guards on latency meanwhile. */
   default boolean isHealthy() {

@@ -31,9 +31,9 @@ public record GrowthWatch(
   private static final double LATE_GROWTH = 1.1;
 
   /**
-   * In MiB, threads or files. At 40 writes a second, a log went from 5 to 9 MiB between snapshots
-   * that were further apart than a quarter. At 15,000, four bytes for each write are more than
-   * this.
+   * In MiB or threads, of which a busy worker had between 80 and 101. At 40 writes a second, a log
+   * went from 5 to 9 MiB between snapshots that were further apart than a quarter. At 15,000, four
+   * bytes for each write are more than this.
    */
   private static final double SLACK = 16;
 

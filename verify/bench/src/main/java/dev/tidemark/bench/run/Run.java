@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +42,7 @@ public final class Run {
   private final Writer writer;
   private final Rebuilder rebuilder;
   private final List<Consumer<Report>> conclusions = new CopyOnWriteArrayList<>();
+  private @Nullable OfferedTraffic traffic;
 
   /**
    * A run that has yet to be executed.
@@ -99,6 +101,11 @@ public final class Run {
     return meters.auditor();
   }
 
+  /** What is being executed. */
+  public OfferedTraffic traffic() {
+    return Objects.requireNonNull(traffic);
+  }
+
   public Writer writer() {
     return writer;
   }
@@ -124,6 +131,7 @@ public final class Run {
 
   /** Offers the load, lets the cluster settle, and checks every collection's rows once more. */
   public Report execute(OfferedTraffic traffic, @Nullable Drill drill) {
+    this.traffic = traffic;
     String store = plan.workload().cluster().store();
     if (!store.isEmpty()) {
       testbed.setFaults(Testbed.storeFaults(store), testbed.local().processes());

@@ -79,6 +79,9 @@ public final class Testbed implements AutoCloseable {
             .memory(budgetBytes)
             .faultHooks(workload.drill() != null || !shape.store().isEmpty())
             .eventLogs(false);
+    if (!shape.storeLocation().isEmpty()) {
+      options.store(shape.storeLocation());
+    }
     if (!shape.launcher().isEmpty()) {
       options.release(Release.of(Path.of(shape.launcher())));
     }

@@ -20,7 +20,7 @@ public final class Trends {
 
   /**
    * Requires each one's last quarter to be at most {@code growth} times its second, plus {@code
-   * slack}.
+   * slack}. A count of files has no slack.
    */
   public void conclude(Tally tally, double growth, double slack) {
     byName.forEach(
@@ -32,8 +32,8 @@ public final class Trends {
             lows[quarter] = Collections.min(samples.subList(from, to));
             tally.figure("%s, lowest in quarter %d".formatted(name, quarter + 1), lows[quarter]);
           }
-          tally.require(
-              name + " stay flat", lows[3] <= growth * lows[1] + slack, Arrays.toString(lows));
+          double most = growth * lows[1] + (name.endsWith("files") ? 0 : slack);
+          tally.require(name + " stay flat", lows[3] <= most, Arrays.toString(lows));
         });
   }
 }

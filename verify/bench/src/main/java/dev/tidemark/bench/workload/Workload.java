@@ -66,6 +66,7 @@ public record Workload(
    * @param topUp rows that nobody reads are then added until the nodes count this share as used
    * @param budgetBytes each node's budget, or 0 to derive it from {@code fill}
    * @param store the faults and delays to put in front of the store, or empty for none
+   * @param storeLocation as {@code --store} takes it, or empty for a folder of the cluster's
    * @param launcher the {@code tidemark} of the release to measure, or empty for this one
    * @param arguments further arguments for each role's processes
    * @param zones how many zones share the nodes evenly, or 0 for none
@@ -78,6 +79,7 @@ public record Workload(
       double topUp,
       long budgetBytes,
       String store,
+      String storeLocation,
       String launcher,
       Map<Role, List<String>> arguments,
       Map<Role, List<String>> jvmFlags,

@@ -20,7 +20,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 class AnswerJudgeTest {
@@ -184,6 +186,30 @@ class AnswerJudgeTest {
     assertThat(history.firstDueAfter(2)).hasValue(10);
     assertThat(history.firstDueAfter(3)).hasValue(30);
     assertThat(history.firstDueAfter(4)).isEmpty();
+  }
+
+  /** Change 2 is kept and change 3 is lost. The restore's numbers begin at 100. */
+  @ParameterizedTest
+  @CsvSource({"2, 2, ''", "2, 100, ''", "1, 100, hit", "3, 100, hit", "3, 3, watermark"})
+  void afterARestoreAnAnswerHasExactlyTheWritesThatWereKept(
+      long rowsAt, long through, String breach) {
+    write(new RowEdit.SetStock(7, 1));
+    history.lost.expect(100);
+    write(new RowEdit.SetStock(7, 2));
+    assertThat(wrongIn(ROW_7)).isEmpty();
+
+    JsonNode hits =
+        Json.MAPPER
+            .readTree(Json.write(server.search(ROW_7.request().build(), rowsAt)))
+            .get("hits");
+    wrongIn(ROW_7, json -> json.put("version", 100).put("through", through).set("hits", hits));
+    assertThat(judge.unjudged()).isOne();
+    history.lost.keptThrough(2);
+    judge.catchUp();
+
+    assertThat(judge.unjudged()).isZero();
+    assertThat(String.join("", auditor.audit().wrong().keySet())).isEqualTo(breach);
+    assertThat(history.lost.times()).hasSize(1);
   }
 
   private long write(RowEdit edit) {

@@ -17,4 +17,16 @@ class TrendsTest {
     trends.conclude(tally, 1.2, 0);
     assertThat(tally.findings()).extracting(Guard::passed).containsExactly(true, false);
   }
+
+  @Test
+  void theSlackHidesNoLeakOfFiles() {
+    var trends = new Trends();
+    for (int sample = 0; sample < 20; sample++) {
+      trends.add("disks, MiB", 20 + sample);
+      trends.add("open files", 20 + sample);
+    }
+    var tally = new Tally(_ -> {}, () -> {});
+    trends.conclude(tally, 1.2, 16);
+    assertThat(tally.findings()).extracting(Guard::passed).containsExactly(true, false);
+  }
 }

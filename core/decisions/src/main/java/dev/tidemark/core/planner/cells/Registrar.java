@@ -321,7 +321,7 @@ public final class Registrar {
       String home = directory.home(name).orElse(cell);
       if (!home.equals(cell)) {
         throw conflict(
-            "cell %s has taken the name %s. %s this backup into a new cluster that joins nothing"
+            "cell %s has taken the name %s. %s this backup into a separate cluster, whose coordinators have no --cell or --join"
                 .formatted(
                     home,
                     name,

@@ -179,7 +179,7 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket, PatchBucket {
   private Run splitOversize(List<Piece> inputs) {
     List<ShardSet> parts =
         segments.nodeRuns.stream()
-            .flatMap(run -> Groups.evenly(run, inputs, 2 * segments.maxRunBytes).stream())
+            .flatMap(run -> ShardGroups.evenly(run, inputs, 2 * segments.maxRunBytes).stream())
             .filter(shardsOf(inputs)::intersects)
             .toList();
     return Run.split(inputs, parts, false);

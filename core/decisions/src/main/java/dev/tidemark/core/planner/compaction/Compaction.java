@@ -84,8 +84,11 @@ public final class Compaction {
   private long minorAt = LONG_AGO;
   private long summaryAt = LONG_AGO;
 
-  /** Of an earlier leader's time it is not known, and is taken to be many. */
-  private long bytesSinceSummary = Long.MAX_VALUE / 2;
+  /**
+   * What came before is not known. A sleeper forgets it each time, and so takes it to be many. The
+   * others take it to be none, or a new planner would summarize them all at once.
+   */
+  private long bytesSinceSummary;
 
   private long overQuotaUntil = LONG_AGO;
 
@@ -107,6 +110,7 @@ public final class Compaction {
     this.ledgers = ledgers;
     this.writes = writes;
     this.buildableBytes = buildableBytes;
+    bytesSinceSummary = collection.state().isAsleep() ? Long.MAX_VALUE / 2 : 0;
   }
 
   public BuildRules rules() {

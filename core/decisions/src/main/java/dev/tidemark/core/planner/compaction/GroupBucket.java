@@ -4,7 +4,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.util.List;
 
-/** The segments of one of the {@link Groups}. A run of them becomes one segment. */
+/** The segments of one of the {@link ShardGroups}. A run of them becomes one segment. */
 final class GroupBucket extends Bucket {
   /** A merge also drops waste once that is one part in so many of its inputs. */
   private static final int DIRTY_SHARE = 32;

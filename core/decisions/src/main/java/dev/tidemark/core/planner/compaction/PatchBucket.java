@@ -5,9 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The patch segments of one of the {@link Groups}, or all those that span several. They are merged
- * in tiers, which reads no row, and pruned when {@link StoredPatches} says so. Those that span
- * groups are split once they are large.
+ * The patch segments of one of the {@link ShardGroups}, or all those that span several. They are
+ * merged in tiers, which reads no row, and pruned when {@link StoredPatches} says so. Those that
+ * span groups are split once they are large.
  */
 final class PatchBucket extends Bucket {
   /** Each tier writes a patch once more, and each segment costs a copy a look-up for a new id. */

@@ -101,7 +101,7 @@ final class Scraps {
       int apart = spanOf(pair.subList(0, 1)).size() + spanOf(pair.subList(1, 2)).size();
       ShardSet span = spanOf(pair);
       if (span.size() >= WIDTH_RATIO && 4 * span.size() <= 3 * apart) {
-        List<ShardSet> halves = Groups.into(2, span, pair);
+        List<ShardSet> halves = ShardGroups.into(2, span, pair);
         if (halves.size() == 2 && halves.stream().allMatch(half -> fits(pair, half))) {
           runs.add(Run.split(pair, halves, true));
           at++;

@@ -73,8 +73,8 @@ public final class Segments {
     pressure = situation.conditions().pressure();
     List<Piece> all = situation.state().current().rowPieces();
     pieces = all.stream().filter(piece -> !piece.content().isOfPatches()).toList();
-    nodeRuns = Groups.byNodes(situation.state());
-    groups = Groups.bySize(nodeRuns, pieces, situation.rules().maxSpanningBytes());
+    nodeRuns = ShardGroups.byNodes(situation.state());
+    groups = ShardGroups.bySize(nodeRuns, pieces, situation.rules().maxSpanningBytes());
     maxRunBytes = maxRunBytes(situation.rules().maxSegmentBytes());
     var byGroup = new LinkedHashMap<ShardSet, List<Piece>>();
     for (Piece piece : all) {

@@ -49,7 +49,7 @@ final class TailMerge {
         new Job.Flush.Merge(
             pieces,
             all.stream().filter(piece -> taken.contains(piece.id())).toList(),
-            Groups.bySize(Groups.byNodes(state), all, rules.maxSpanningBytes()),
+            ShardGroups.bySize(ShardGroups.byNodes(state), all, rules.maxSpanningBytes()),
             Math.min(most, stored + charge)));
   }
 }

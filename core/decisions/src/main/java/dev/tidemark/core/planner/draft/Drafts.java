@@ -45,8 +45,8 @@ public final class Drafts {
   private final Runtimes runtimes;
   private final Statuses statuses;
   private final Checkpoints checkpoints;
-  private final Trails trails;
-  private final TrailFeed feed;
+  private final CarryOver carryOver;
+  private final SinceForkFeed feed;
   private final Publishes publishes;
   private final Rollbacks rollbacks;
   private final HeldWrites heldWrites = new HeldWrites(this::publishHolds);
@@ -70,14 +70,14 @@ public final class Drafts {
     this.statuses = statuses;
     this.drop = drop;
     this.checkpoints = new Checkpoints(planner, runtimes);
-    this.trails = new Trails(planner, runtimes);
-    this.feed = new TrailFeed(planner, runtimes, trails);
-    this.publishes = new Publishes(trails, feed, checkpoints, jobs, tails, drop);
+    this.carryOver = new CarryOver(planner, runtimes);
+    this.feed = new SinceForkFeed(planner, runtimes, carryOver);
+    this.publishes = new Publishes(carryOver, feed, checkpoints, jobs, tails, drop);
     this.rollbacks = new Rollbacks(planner, runtimes, checkpoints, drop);
     runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(feed::watch);
   }
 
-  public TrailFeed feed() {
+  public SinceForkFeed feed() {
     return feed;
   }
 
@@ -85,8 +85,8 @@ public final class Drafts {
     return checkpoints;
   }
 
-  public Trails trails() {
-    return trails;
+  public CarryOver carryOver() {
+    return carryOver;
   }
 
   public HeldWrites heldWrites() {
@@ -113,8 +113,8 @@ public final class Drafts {
     // The collection's own layout may have changed since, which makes the draft no less its
     // maker's.
     CollectionSpec given =
-        draft.trail() != null
-            ? draft.trail().taken()
+        draft.sinceFork() != null
+            ? draft.sinceFork().taken()
             : runtimes.get(DraftName.owner(call.collection())).state().newestSpec();
     if (!state.newestSpec().hasLayoutOf(given)) {
       throw new TidemarkException(
@@ -141,7 +141,7 @@ public final class Drafts {
       tickedAt = planner.now();
       feed.tick();
     }
-    trails.advance();
+    carryOver.advance();
 
     if (!pending.isEmpty()) {
       List.copyOf(pending).forEach(this::attempt);
@@ -153,7 +153,7 @@ public final class Drafts {
   private void upgradeOnce() {
     if (!upgraded) {
       upgraded = true;
-      new OlderDrafts(planner, runtimes, trails, this::copyAgain).upgrade();
+      new OlderDrafts(planner, runtimes, carryOver, this::copyAgain).upgrade();
     }
   }
 
@@ -317,7 +317,7 @@ public final class Drafts {
     return ends ? statuses.status(draft) : null;
   }
 
-  /** Whether every shard serves all that a draft was given, but for writes from its trail. */
+  /** Whether every shard serves all that a draft was given, but for writes carried over to it. */
   static boolean isServed(CollectionRuntime draft) {
     CollectionState state = draft.state();
     return state.opening() == null

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes drafts. A publish is saved once every shard serves the draft, and that has taken in all
- * of its trail.
+ * of the changes since the fork.
  *
  * <p>Beside a stream of writes a draft nearly always has a few left to convert. A publish has them
  * converted as they come, and takes the first moment with none left. If the writes leave no such
@@ -48,8 +48,8 @@ final class Publishes {
 
   private static final long MAX_HOLD_MS = 10_000;
 
-  private final Trails trails;
-  private final TrailFeed feed;
+  private final CarryOver carryOver;
+  private final SinceForkFeed feed;
   private final Tails tails;
   private final Checkpoints checkpoints;
   private final Jobs jobs;
@@ -62,13 +62,13 @@ final class Publishes {
   private final Map<Pending, CollectionRuntime> counting = new HashMap<>();
 
   Publishes(
-      Trails trails,
-      TrailFeed feed,
+      CarryOver carryOver,
+      SinceForkFeed feed,
       Checkpoints checkpoints,
       Jobs jobs,
       Tails tails,
       Consumer<CollectionRuntime> drop) {
-    this.trails = trails;
+    this.carryOver = carryOver;
     this.feed = feed;
     this.tails = tails;
     this.checkpoints = checkpoints;
@@ -82,7 +82,7 @@ final class Publishes {
       return isReady(checks, waiting) ? OptionalLong.of(save(checks)) : OptionalLong.empty();
     } catch (TidemarkException refusal) {
       if (!refusal.code().retryable()) {
-        trails.refused(checks.draft());
+        carryOver.refused(checks.draft());
       }
       throw refusal;
     }
@@ -113,7 +113,7 @@ final class Publishes {
     }
     counting.put(waiting, checks.collection());
     tails.count(checks.collection(), true);
-    boolean prepared = trails.prepare(draft, checks.call().discardChanges());
+    boolean prepared = carryOver.prepare(draft, checks.call().discardChanges());
     checks.checkAtOnce(); // The collection's definition may only now have been found to conflict.
     Waiting.Seal oldest = conversions.oldest().orElse(null);
     if (prepared && Drafts.isServed(draft)) {
@@ -205,7 +205,7 @@ final class Publishes {
     if (!state.spec().opaque()) {
       last.put(collection, new Call.Published(change, had, has));
     }
-    trails.ended(draft);
+    carryOver.ended(draft);
     drop.accept(draft);
     return change;
   }

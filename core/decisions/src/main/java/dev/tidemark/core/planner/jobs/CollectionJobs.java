@@ -95,7 +95,7 @@ public final class CollectionJobs {
       }
     }
     if (opening != null) {
-      jobs.addAll(conversions.trailJobs(rules, running));
+      jobs.addAll(conversions.sinceForkJobs(rules, running));
       return jobs;
     }
     jobs.addAll(conversions.jobs(rules, running));

@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.jobs;
 
+import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Step;
-import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs that rewrite, for a draft, the rows that it copies and those of its trail. */
+/** The jobs that rewrite, for a draft, the rows that it copies and those written since the fork. */
 public final class Conversions {
   /** Leaves the workers' other slots to the compactions of what is being served. */
   private static final int MAX_COPYING = 4;
@@ -73,7 +73,7 @@ public final class Conversions {
         following += convert.whole() ? 0 : 1;
       }
     }
-    var jobs = new ArrayList<>(trailJobs(rules, running));
+    var jobs = new ArrayList<>(sinceForkJobs(rules, running));
     List<Waiting.Seal> seals = collection.backlog().seals();
     boolean oldest = true;
     for (int at = 0; at < seals.size(); ) {
@@ -112,7 +112,8 @@ public final class Conversions {
         Job.Carry carry = carryOf(run);
         boolean keeps = carry != null && collection.now() < keptUntil;
         boolean revisions =
-            carry != null && collection.state().trail().filter(Trail::noRevisions).isEmpty();
+            carry != null
+                && collection.state().sinceFork().filter(ChangesSinceFork::noRevisions).isEmpty();
         jobs.add(
             new Job.Convert(
                 rules.keepingDeletes(revisions),
@@ -128,28 +129,32 @@ public final class Conversions {
   }
 
   /** Those that need none of the draft's own rows, and so may run while these are being loaded. */
-  List<Job> trailJobs(BuildRules rules, List<Job> running) {
+  List<Job> sinceForkJobs(BuildRules rules, List<Job> running) {
     return running.stream().anyMatch(Job.Fold.class::isInstance)
         ? List.of()
-        : collection.state().trail().flatMap(trail -> TrailFolds.job(trail, rules)).stream()
+        : collection
+            .state()
+            .sinceFork()
+            .flatMap(sinceFork -> SinceForkFolds.job(sinceFork, rules))
+            .stream()
             .toList();
   }
 
   /**
-   * The trail's earlier writes may since have been folded with ones that have more fields. A job
-   * with its own seals' definition could not read those, and failed for ever ({@code
+   * Earlier writes since the fork may by now have been folded with ones that have more fields. A
+   * job with its own seals' definition could not read those, and failed for ever ({@code
    * SwitchesTest}).
    */
   private CollectionSpec sourceOf(Transfer transfer) {
     return transfer.kind() == Transfer.Kind.CARRIED || transfer.kind() == Transfer.Kind.REPLAYED
-        ? collection.state().trail().orElseThrow().source()
+        ? collection.state().sinceFork().orElseThrow().source()
         : transfer.spec();
   }
 
   private Job.@Nullable Carry carryOf(List<Waiting.Seal> run) {
     Transfer transfer = Objects.requireNonNull(run.getFirst().transfer());
     long number = run.getLast().number();
-    long began = collection.state().trail().map(Trail::began).orElse(0L);
+    long began = collection.state().sinceFork().map(ChangesSinceFork::began).orElse(0L);
     return switch (transfer.kind()) {
       case EDITION, COPY, FOLLOWED -> null;
       case CARRIED -> {
@@ -158,19 +163,19 @@ public final class Conversions {
             run.stream()
                 .flatMap(seal -> seal.segments().stream())
                 .anyMatch(segment -> draft.needsRowsFor(segment.content()));
-        Trail trail = collection.state().trail().orElseThrow();
+        ChangesSinceFork sinceFork = collection.state().sinceFork().orElseThrow();
         yield new Job.Carry(
             Job.Carry.Kind.OUTCOMES,
             number,
             transfer.after(),
             began,
-            edits ? trail.rowsThrough(transfer.after()) : List.of());
+            edits ? sinceFork.rowsThrough(transfer.after()) : List.of());
       }
       case REPLAYED -> {
-        Trail trail = collection.state().trail().orElseThrow();
+        ChangesSinceFork sinceFork = collection.state().sinceFork().orElseThrow();
         long last = run.getLast().segments().getLast().change();
         List<Long> filters =
-            trail.entries().stream()
+            sinceFork.entries().stream()
                 .flatMap(entry -> entry.filters().stream())
                 .filter(seal -> seal > transfer.after() && seal <= last)
                 .toList();
@@ -179,7 +184,7 @@ public final class Conversions {
             number,
             transfer.after(),
             began,
-            trail.rowsThrough(transfer.after()),
+            sinceFork.rowsThrough(transfer.after()),
             new Job.Carry.Replay(filters, rowsBefore(number)));
       }
       case REFILTERED ->
@@ -238,7 +243,9 @@ public final class Conversions {
     }
   }
 
-  /** How long the last job for the trail's writes took, or the last replay if another waits. */
+  /**
+   * How long the last job for the writes since the fork took, or the last replay if another waits.
+   */
   public long lastJobMs() {
     return awaitsReplay() ? Math.max(lastJobMs, lastReplayMs) : lastJobMs;
   }

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>they fill a segment, or have waited for ten minutes;
- *   <li>they take more than their share of the coordinators' or a node's room;
+ *   <li>they take more than their share of the coordinators' room, or {@link CrampedTails} wants a
+ *       node's back;
  *   <li>something waits for them as segments: a compaction, a listing or a later seal;
  *   <li>their writers have paused, and they are enough of the collection to matter to its waste and
  *       its summary. While writes are refused, any are.
@@ -46,12 +47,6 @@ public final class Flushes {
   public static final long MAX_AGE_MS = 600_000;
 
   private static final long MAX_ROWS = 16_384;
-
-  /** No tail is flushed for its share of a room before it has this much. */
-  private static final long LEAST_SHARE_BYTES = 32 << 10;
-
-  private static final long AGE_OF_ONE_SHARE_MS = 10_000;
-  private static final int MOST_SHARES = 16;
 
   /** A tail matters once it has one in so many of its collection's rows. */
   private static final int SHARE_THAT_MATTERS = 20;
@@ -83,6 +78,15 @@ public final class Flushes {
   /** The entries up to this change are due, whatever has become of the cause. */
   private long wanted;
 
+  /** Whether the next flush is due for the sake of a node's memory. */
+  private boolean cramped;
+
+  /** When the last flush was asked for or begun. */
+  private long begunAt;
+
+  /** Whether an earlier planner saved some of the entries, at a pace that is not known. */
+  private boolean inherited;
+
   /** How far the tail was flushed at the last look, and until when that counts as progress. */
   private long flushed;
 
@@ -106,9 +110,12 @@ public final class Flushes {
     this.ledgers = ledgers;
     flushed = collection.state().current().tail().flushed();
     oldestAt = collection.state().tail().entries().isEmpty() ? NONE : collection.now();
+    inherited = oldestAt != NONE && !collection.state().isAsleep();
+    begunAt = collection.now();
   }
 
   public void appended() {
+    planner.appended();
     newestAt = collection.now();
     oldestAt =
         collection.state().tail().entries().size() == 1 ? newestAt : Math.min(oldestAt, newestAt);
@@ -242,6 +249,10 @@ public final class Flushes {
   }
 
   private long pauseMs() {
+    // While the cell is being written to, every trickle would otherwise seem to have ended at once.
+    if (inherited && collection.now() - planner.appendedAt() < LONGEST_PAUSE_MS) {
+      return LONGEST_PAUSE_MS * GAPS_IN_A_PAUSE;
+    }
     long wroteMs = Math.max(0, newestAt - oldestAt);
     long usualGapMs = wroteMs / collection.state().tail().entries().size();
     return Math.max(
@@ -251,65 +262,56 @@ public final class Flushes {
 
   /** Whether the tail is too small to be flushed for its share of any room. */
   public boolean isSmall() {
-    return collection.state().tail().all().charge() < LEAST_SHARE_BYTES;
+    return collection.state().tail().all().charge() < Ledger.SIZABLE_TAIL_BYTES;
   }
 
   /** Says quickly whether the tail has grown enough to be flushed. */
   public boolean isLarge() {
     TailEntries entries = collection.state().tail().all();
-    if (entries.charge() < LEAST_SHARE_BYTES) {
-      return false;
+    if (entries.charge() < Ledger.SIZABLE_TAIL_BYTES) {
+      return cramped;
     }
     int tails = planner.catalog().tails();
     // A share of what is free shrinks as the room fills, which spreads out tails that grow alike.
     // They settle at half of the room.
     long taken = planner.catalog().tailBytesWithCopies();
     long room = planner.settings().tailBytes();
-    if (entries.rows() >= MAX_ROWS
+    return cramped
+        || entries.rows() >= MAX_ROWS
         || entries.charge() >= 2 * maxBytes(compaction.maxSegmentBytes())
-        || (taken > room / 4 && entries.heapBytes() > 2 * (room - taken) / tails)) {
-      return true;
-    }
-    for (ReplicaState replica : collection.replicas()) {
-      Ledger ledger = ledgers.of(replica.node());
-      if (footprint.tail().of(replica.activeShards()) > mostOn(ledger, tails)) {
-        ledger.tailOutgrewShare();
-        return true;
-      }
-    }
-    return false;
+        || (taken > room / 4 && entries.heapBytes() > 2 * (room - taken) / tails);
   }
 
-  /**
-   * The size at which it is flushed for the sake of a node. A tail grows from nothing to that, so
-   * together they keep about two thirds of their room. With none of it left, only the larger ones
-   * are due: flushing the others would take as many jobs, and free little.
-   */
-  private double mostOn(Ledger ledger, int tails) {
-    double free = ledger.isInDemand() ? 0 : Math.max(0, ledger.roomForTails());
-    double all = ledger.total().tail() / 2.0 + 3 * free * sharesByAge();
-    return Math.max(LEAST_SHARE_BYTES, all / Math.min(tails, ledger.node().replicas().size()));
+  /** Whether a flush could start now. */
+  boolean canMakeRoom(List<Job> running) {
+    return !isFlushing(running)
+        && collection.state().opening() == null
+        && !collection.state().tail().served().isEmpty();
   }
 
-  public void wakeIfLarge() {
-    if (isLarge()) {
-      collection.wakeAtNextTick();
-    }
+  void makeRoom() {
+    cramped = true;
+    begunAt = collection.now();
   }
 
-  /**
-   * A tail that grows quickly gets several shares. Its size then follows the square root of its
-   * rate, which gives the fewest flushes for the room.
-   */
-  private double sharesByAge() {
-    double ageMs = Math.max(1, collection.now() - oldestAt);
-    return Math.clamp(AGE_OF_ONE_SHARE_MS / ageMs, 1, MOST_SHARES);
+  /** Whether a flush is under way, and has not stalled. */
+  boolean isMakingRoom(List<Job> running) {
+    return isFlushing(running) && collection.now() - begunAt < Timing.STALL_MS;
+  }
+
+  private boolean isFlushing(List<Job> running) {
+    return cramped || runs(running, false) || FlushRules.isUnderWay(collection.state());
+  }
+
+  /** That of the oldest entry that no flush has taken. It is positive. */
+  long ageMs() {
+    return Math.max(1, collection.now() - oldestAt);
   }
 
   /** Whether writers are far ahead of flushes that do get through, and so should wait for them. */
   public boolean isOutrun() {
     if (collection.now() >= flowingUntil
-        || collection.state().tail().all().charge() < LEAST_SHARE_BYTES) {
+        || collection.state().tail().all().charge() < Ledger.SIZABLE_TAIL_BYTES) {
       return false;
     }
     for (ReplicaState replica : collection.replicas()) {
@@ -349,6 +351,9 @@ public final class Flushes {
         noteProgress();
       }
       offered = flush.entries();
+      cramped = false;
+      inherited = false;
+      begunAt = collection.now();
       wanted = Math.max(wanted, collection.state().tail().length());
       oldestAt = collection.waitingEntries() == 0 ? NONE : collection.now();
     }

@@ -82,7 +82,7 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
               patchRoom,
               kept.isEmpty() ? 0 : owed(replica, kept, ahead),
               Math.max(0, footprint.expected(kept) - saved),
-              footprint.tail().of(active)));
+              footprint.tail().of(active.isEmpty() ? kept : active)));
     }
   }
 

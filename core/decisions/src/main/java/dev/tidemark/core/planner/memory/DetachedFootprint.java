@@ -1,12 +1,12 @@
 package dev.tidemark.core.planner.memory;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Receipts;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -34,7 +34,7 @@ public final class DetachedFootprint {
 
   private static final class Nowhere implements OutputBuffer.Io {
     @Override
-    public void append(Batch batch) {}
+    public void append(RecordBatch batch) {}
 
     @Override
     public void confirm() {}

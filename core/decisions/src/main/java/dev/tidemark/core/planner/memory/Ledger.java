@@ -40,6 +40,9 @@ public final class Ledger {
   /** A refusal counts as demand for this long, which outlasts a client's pause between retries. */
   public static final long DEMAND_MS = 5_000;
 
+  /** A smaller tail is flushed for room only if it is one of {@link #hasManySmallTails}. */
+  public static final long SIZABLE_TAIL_BYTES = 32 << 10;
+
   /** How far a claim may fill the node. */
   public enum Line {
     /** A step short of {@link #ROWS}, unless writes are refused and the work may be their cure. */
@@ -71,6 +74,8 @@ public final class Ledger {
 
   private Share awake = Share.NONE;
 
+  private final Set<ReplicaState> sizableTails = new LinkedHashSet<>();
+
   /** What nothing may be kept in, so that any sleeper can wake. See {@link WakeRoom}. */
   private long wakeRoom;
 
@@ -95,6 +100,7 @@ public final class Ledger {
     this.planner = planner;
     this.node = node;
     unstuckAt = planner.now();
+    flushGoesOn(); // The writes that waited for a new planner reach it before any worker does.
   }
 
   /** Where a line is, if the largest segment is at least {@code newSegment}. */
@@ -264,7 +270,7 @@ public final class Ledger {
     long leftToOthers = claim.kind() == Claim.Kind.OPTIONAL ? step() / 2 : 0;
     if (claim.queues()) {
       long turning = Math.max(0, capacity() - total.steady());
-      long forSeals = Math.min(turning / 2, 2 * step());
+      long forSeals = Math.min(turning / 2, hasCrampedTails() ? step() / 2 : 2 * step());
       boolean large = 2 * claim.load() > turning - forSeals;
       boolean alone = total.staged() == 0 && total.superseded() <= turning / 2;
       leftToOthers = waitlist.loadAhead(waitingSince) + (large && alone ? 0 : forSeals);
@@ -287,7 +293,29 @@ public final class Ledger {
     return capacity() - Math.max(staying(), total.kept()) - step() / 2;
   }
 
-  /** A tail is to be flushed only because there is no more {@link #roomForTails}. */
+  /** What tails take beyond two thirds of their room. Outputs that are passing take none of it. */
+  public long excessOfTails() {
+    if ((sizableTails.isEmpty() && !hasManySmallTails()) || !WriteAdmission.counts(node)) {
+      return 0;
+    }
+    long free = isInDemand() ? 0 : Math.max(0, spare() - step());
+    return (total.tail() + awake.tail() - 2 * free) / 3;
+  }
+
+  /** The replicas whose tails take at least {@link #SIZABLE_TAIL_BYTES}. */
+  public Set<ReplicaState> sizableTails() {
+    return Collections.unmodifiableSet(sizableTails);
+  }
+
+  /**
+   * Whether its tails are small on average, and yet together take more than the headroom. Writes
+   * may then wait for them, so none is too small to flush ({@code SmallTailsTest}).
+   */
+  public boolean hasManySmallTails() {
+    return total.tail() > step() && total.tail() < SIZABLE_TAIL_BYTES * node.replicas().size();
+  }
+
+  /** A tail is to be flushed only because of the {@link #excessOfTails}. */
   public void tailOutgrewShare() {
     tailsCrampedUntil = planner.now() + DEMAND_MS;
   }
@@ -299,7 +327,16 @@ public final class Ledger {
 
   /** Whether its tails take more than the headroom, and flushes are getting through. */
   boolean isFreeingTails() {
-    return total.tail() > step() && planner.now() < tailsFlowUntil;
+    return planner.now() < tailsFlowUntil && total.tail() > step() && WriteAdmission.counts(node);
+  }
+
+  /** Whether some slight write would have to wait for those flushes. */
+  public boolean isFullOfTails() {
+    return isFreeingTails() && roomBelowHeadroom() < step() / TailAdmission.SLIGHT_PER_STEP;
+  }
+
+  long roomBelowHeadroom() {
+    return room(Line.ROWS, 0) - step();
   }
 
   public boolean hasCrampedTails() {
@@ -428,6 +465,11 @@ public final class Ledger {
       onDemand.remove(replica);
     }
     count(replica, 1);
+    if (share.tail() >= SIZABLE_TAIL_BYTES && old.tail() < SIZABLE_TAIL_BYTES) {
+      sizableTails.add(replica);
+    } else if (share.tail() < SIZABLE_TAIL_BYTES && old.tail() >= SIZABLE_TAIL_BYTES) {
+      sizableTails.remove(replica);
+    }
     if (largestSegment > step() && !sleeps) {
       oversize.put(replica, largestSegment);
     } else {

@@ -10,6 +10,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntry;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges a small write to its nodes at the most that it could take. If all of them have ample room
@@ -20,7 +21,7 @@ import java.util.Optional;
 public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
 
   /** So many slight writes fit between two of a ledger's lines. */
-  private static final int SLIGHT_PER_STEP = 16;
+  static final int SLIGHT_PER_STEP = 16;
 
   /** What an entry adds to one whole copy. */
   public long chargeOf(TailEntry entry) {
@@ -45,6 +46,22 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
   }
 
   /**
+   * The ledger of a node where some slight entry would have to {@linkplain #awaitsFlushes wait}.
+   */
+  public @Nullable Ledger fullOfTails() {
+    if (collection.isDropped()) {
+      return null;
+    }
+    for (ReplicaState replica : collection.replicas()) {
+      Ledger ledger = ledgers.of(replica.node());
+      if (ledger.isFullOfTails() && replica.share().optional() == 0) {
+        return ledger;
+      }
+    }
+    return null;
+  }
+
+  /**
    * Whether an entry lacks ample room only because of tails, which flushes are freeing. Its writer
    * should then wait. In the headroom it would set off moves, and rewrites that free next to
    * nothing.
@@ -52,11 +69,9 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
   public boolean awaitsFlushes(TailEntry entry) {
     for (ReplicaState replica : collection.replicas()) {
       Ledger ledger = ledgers.of(replica.node());
-      if (ledger.isFreeingTails()
-          && WriteAdmission.counts(replica.node())
-          && replica.share().optional() == 0) {
+      if (ledger.isFreeingTails() && replica.share().optional() == 0) {
         long charge = footprint.tail().added(entry, replica.placedShards());
-        if (charge > Math.max(0, ledger.room(Ledger.Line.CAN_WAIT, 0))
+        if (charge > Math.max(0, ledger.roomBelowHeadroom())
             && SLIGHT_PER_STEP * charge <= ledger.step()) {
           return true;
         }

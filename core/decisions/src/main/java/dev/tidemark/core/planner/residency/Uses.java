@@ -25,8 +25,11 @@ final class Uses {
   /** Nor are the reports of several copies that come this close together. */
   private static final long SAME_USE_MS = 500;
 
-  private static final long NEWCOMER_IDLE_MS = 3_000;
-  private static final long IDLE_MS = 30_000;
+  /** A collection is in use for this long after any use. */
+  private static final long RECENT_MS = 3_000;
+
+  /** It also is while it has had two uses within this long. */
+  private static final long REGULAR_MS = 30_000;
 
   /** So many sleepers are remembered. One that has slept for longer wakes as a newcomer. */
   private static final int MAX_ASLEEP = 65_536;
@@ -49,7 +52,12 @@ final class Uses {
     }
 
     boolean isIdle(long now) {
-      return now - last >= (isNewcomer() ? NEWCOMER_IDLE_MS : IDLE_MS);
+      return now - last >= RECENT_MS && now - previous >= REGULAR_MS;
+    }
+
+    /** Whether it has had one use at most, as far back as uses count. */
+    boolean isCold(long now) {
+      return now - rank() >= FORGOTTEN_MS;
     }
 
     void note(long now) {

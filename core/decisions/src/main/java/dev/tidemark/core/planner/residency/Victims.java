@@ -13,19 +13,38 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/**
- * Chooses the on-demand copies that a node can best do without: first the idle ones, from the
- * fewest searches for each byte, and then the others by rank. Size does not count among those, or a
- * sweep of small collections would displace a large and busy one.
- */
+/** Chooses the on-demand copies that a node can best do without: by their {@link Standing}. */
 final class Victims {
   /** A node's order stands for a millisecond for each so many copies, which bounds its cost. */
-  private static final int COPIES_PER_MS = 20;
+  private static final int COPIES_PER_MS = 5;
 
   /** Some copies, and what their collections would free on that node by sleeping. */
   record Choice(List<ReplicaState> copies, long bytes) {}
 
-  private record Ranked(ReplicaState copy, Uses.Use use, boolean inUse, double waste, long rank) {}
+  /** In the order in which copies go. */
+  private enum Standing {
+    /**
+     * These go by rank. By size, a sweep's tiniest would stay, and displace larger ones that are
+     * searched now and then.
+     */
+    COLD,
+    /**
+     * These go from the fewest searches for each byte, so that one large copy spares many small.
+     */
+    IDLE,
+    /**
+     * These go by rank, or a repeated sweep of small collections would displace a large and busy
+     * one.
+     */
+    IN_USE;
+
+    static Standing of(Uses.Use use, long now) {
+      return !use.isIdle(now) ? IN_USE : use.isCold(now) ? COLD : IDLE;
+    }
+  }
+
+  private record Ranked(
+      ReplicaState copy, Uses.Use use, Standing standing, double waste, long rank) {}
 
   private record Order(List<Ranked> copies, long until) {}
 
@@ -72,12 +91,13 @@ final class Victims {
       var copies = new ArrayList<Ranked>(node.onDemand().size());
       for (ReplicaState copy : node.onDemand()) {
         Uses.Use use = uses.of(copy.collection().name());
-        boolean inUse = !use.isIdle(now);
-        double waste = inUse ? 0 : (double) (now - use.rank()) * copy.share().kept();
-        copies.add(new Ranked(copy, use, inUse, waste, use.rank()));
+        Standing standing = Standing.of(use, now);
+        double waste =
+            standing != Standing.IDLE ? 0 : (double) (now - use.rank()) * copy.share().kept();
+        copies.add(new Ranked(copy, use, standing, waste, use.rank()));
       }
       copies.sort(
-          Comparator.comparing(Ranked::inUse)
+          Comparator.comparing(Ranked::standing)
               .thenComparingDouble(it -> -it.waste())
               .thenComparingLong(Ranked::rank));
       order = new Order(copies, now + copies.size() / COPIES_PER_MS);

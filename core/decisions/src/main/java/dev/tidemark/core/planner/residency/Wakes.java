@@ -12,6 +12,7 @@ import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.CollectionSpec;
@@ -24,9 +25,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
@@ -67,6 +70,9 @@ public final class Wakes {
   /** Oldest first. */
   private final Map<ReplicaSet, Wake> wakes = new LinkedHashMap<>();
 
+  /** Those that something has happened to. A tick adds them all. */
+  private final SequencedSet<Wake> due = new LinkedHashSet<>();
+
   /** A wake that has left a collection's reason to wake as it was is not repeated sooner. */
   private static final long AGAIN_MS = 20_000;
 
@@ -100,15 +106,27 @@ public final class Wakes {
   }
 
   public void used(Call.WakeUsed call) {
-    runtimes
-        .find(DraftName.owner(call.collection()))
-        .map(it -> wakes.get(it.replicas()))
-        .ifPresent(wake -> wake.used(call.ticket()));
+    makeDue(call.collection()).ifPresent(wake -> wake.used(call.ticket()));
   }
 
-  /** A node has reported searches of these. */
-  public void searched(Set<String> collections) {
-    uses.searched(collections);
+  /**
+   * Notes which collections a node has searched, and which it may have begun to admit searches of.
+   */
+  public void reported(FromPeer.Report report) {
+    if (report.heat() != null) {
+      uses.searched(report.heat().keySet());
+    }
+    report.holdings().forEach(holding -> makeDue(holding.collection()));
+  }
+
+  /** Returns the wake of a collection or of a draft's collection, if there is one. */
+  private Optional<Wake> makeDue(String name) {
+    if (wakes.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<Wake> wake = runtimes.find(DraftName.owner(name)).map(it -> wakes.get(it.replicas()));
+    wake.ifPresent(due::add);
+    return wake;
   }
 
   private Wake want(CollectionRuntime collection) {
@@ -122,6 +140,7 @@ public final class Wakes {
       collection.unloaded().awaited(true);
       roundDue = true;
     }
+    due.add(wake);
     return wake;
   }
 
@@ -231,6 +250,7 @@ public final class Wakes {
 
   /** To be called after each pass. */
   public void passed(CollectionRuntime collection) {
+    makeDue(collection.name());
     if (!collection.state().spec().onDemand()) {
       return;
     }
@@ -280,6 +300,7 @@ public final class Wakes {
     wakes.values().stream()
         .filter(Wake::isAwaited)
         .forEach(wake -> wake.collection.replicas().wakeAtNextTick());
+    due.addAll(wakes.values());
     roundDue = !wakes.isEmpty();
   }
 
@@ -288,13 +309,13 @@ public final class Wakes {
    */
   public boolean advance() {
     boolean changed = false;
-    for (Iterator<Wake> all = wakes.values().iterator(); all.hasNext(); ) {
-      Wake wake = all.next();
+    while (!due.isEmpty()) {
+      Wake wake = due.removeFirst();
       boolean hadSearches = wake.hasRunningSearches();
       wake.answer();
       CollectionRuntime collection = wake.collection;
       if (wake.isOver()) {
-        all.remove();
+        wakes.remove(collection.replicas());
         ended(collection);
       } else if (collection.state().spec().onDemand()) {
         if (!hadSearches && wake.hasRunningSearches()) {
@@ -376,6 +397,7 @@ public final class Wakes {
         case WakePlacement.NoRoom _ -> {
           if (isHopeless(collection)) {
             wake.refuse(noRoom(collection));
+            due.add(wake);
           }
         }
       }

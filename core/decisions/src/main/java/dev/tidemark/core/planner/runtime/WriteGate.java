@@ -110,6 +110,11 @@ public final class WriteGate {
     return true;
   }
 
+  /** See {@link TailAdmission#fullOfTails}. */
+  public @Nullable Ledger fullOfTails() {
+    return tail.fullOfTails();
+  }
+
   /** See {@link TailAdmission#awaitsFlushes}. */
   public boolean awaitsFlushes(TailEntry entry) {
     return tail.awaitsFlushes(entry);

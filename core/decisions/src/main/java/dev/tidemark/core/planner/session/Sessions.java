@@ -82,7 +82,7 @@ public final class Sessions {
         Objects.requireNonNullElse(callers.get(node), new Caller(0, -Timing.HEARTBEAT_MS));
     NodeSession session = sessions.get(node);
     callers.put(node, new Caller(hello.incarnation(), last.openedAt()));
-    // A node that has only missed its heartbeats may have a busy planner. Its reports tell.
+    // Missed heartbeats may mean that the planner was slow. Keep the session while reports arrive.
     boolean waits = node.isLive() && hello.stillOpen();
     if (session == null
         || last.incarnation() != hello.incarnation()

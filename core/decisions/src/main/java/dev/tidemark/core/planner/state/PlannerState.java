@@ -20,9 +20,10 @@ public final class PlannerState {
   private final OutputBuffer output;
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final Agenda agenda = new Agenda();
-  private final Garbage garbage;
-  private final Uploads uploads;
+  private final UnusedFiles garbage;
+  private final JobUploads uploads;
   private long now;
+  private long appendedAt;
   private long ticks;
   private int nodesKnown;
 
@@ -32,8 +33,8 @@ public final class PlannerState {
     this.settings = settings;
     this.output = output;
     catalog.receipts().limitTo(settings.receipts());
-    garbage = new Garbage(advisers);
-    uploads = new Uploads(catalog);
+    garbage = new UnusedFiles(advisers);
+    uploads = new JobUploads(catalog);
     catalog.nodes().forEach(node -> nodes.put(node.info().id(), new NodeState(node, nodesKnown++)));
   }
 
@@ -95,11 +96,11 @@ public final class PlannerState {
     return agenda;
   }
 
-  public Uploads uploads() {
+  public JobUploads uploads() {
     return uploads;
   }
 
-  public Garbage garbage() {
+  public UnusedFiles garbage() {
     return garbage;
   }
 
@@ -114,5 +115,15 @@ public final class PlannerState {
   public NodeState node(String id) {
     return findNode(id)
         .orElseThrow(() -> new TidemarkException(ErrorCode.NOT_FOUND, "there is no node " + id));
+  }
+
+  /** A tail has got an entry. */
+  public void appended() {
+    appendedAt = now;
+  }
+
+  /** When one last did, or else when this planner began. */
+  public long appendedAt() {
+    return appendedAt;
   }
 }

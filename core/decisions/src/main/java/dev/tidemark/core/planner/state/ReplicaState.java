@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in one collection: what it is to hold, and what it reports. */
 public final class ReplicaState {
-  /** Stalls that are less than this far apart are one spell, whichever objects they concern. */
-  private static final long SPELL_MS = 3 * Timing.STALL_MS;
+  /** Stalls that are less than this far apart count as one, whichever objects they concern. */
+  private static final long SAME_STALL_MS = 3 * Timing.STALL_MS;
 
   /** What the placement makes of a replica. */
   record Role(
@@ -47,7 +47,7 @@ public final class ReplicaState {
 
   private long patchedBytes;
   private long stalledSince;
-  private long lastStalledAt = -SPELL_MS;
+  private long lastStalledAt = -SAME_STALL_MS;
 
   ReplicaState(ReplicaSet collection, NodeState node) {
     this.collection = collection;
@@ -193,7 +193,7 @@ public final class ReplicaState {
     feed.keepCountsOf(slice -> holding != null && holding.ready().contains(slice));
     if (wasStalled || isStalled()) {
       long now = collection.now();
-      stalledSince = wasStalled || now - lastStalledAt < SPELL_MS ? stalledSince : now;
+      stalledSince = wasStalled || now - lastStalledAt < SAME_STALL_MS ? stalledSince : now;
       lastStalledAt = now;
     }
   }

@@ -11,7 +11,7 @@ package dev.tidemark.core.planner.state;
  * @param patchRoom how much of {@code kept} is set aside for rows that patches are yet to give
  * @param owed how much of {@code kept} cannot load until somebody makes room
  * @param expected what their creators expect them to grow by, which keeps no room from anything
- * @param tail how much of {@code steady} is for tail entries
+ * @param tail what tail entries take, or will once the replica is active
  */
 public record Share(
     long held,

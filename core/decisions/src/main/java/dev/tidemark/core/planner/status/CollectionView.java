@@ -133,7 +133,8 @@ public record CollectionView(
             copies,
             entries,
             ignoredLines,
-            line.residency())
+            line.residency(),
+            catalog.tail().all().rows())
         .withRows(
             catalog.isWhole(catalog.current()) ? SliceRows.total(catalog.current(), rows) : null)
         .withHealth(spec.quotaBytes(), problems)

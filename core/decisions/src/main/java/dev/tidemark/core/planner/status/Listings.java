@@ -144,9 +144,10 @@ public final class Listings {
    */
   public void listUsage(NamePage page, Outcome<Object> outcome) {
     list(
-        cell -> Sizes.of(cell, page),
+        cell -> CollectionSizes.of(cell, page),
         new Outcome<>(
-            sizes -> outcome.done().accept(((Sizes) sizes).with(planner.catalog().usage())),
+            sizes ->
+                outcome.done().accept(((CollectionSizes) sizes).with(planner.catalog().usage())),
             outcome.refused()));
   }
 

@@ -2,13 +2,13 @@ package dev.tidemark.core.planner.cells;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.output.OutputBuffer;
@@ -145,7 +145,7 @@ final class Group implements OutputBuffer.Io {
   }
 
   @Override
-  public void append(Batch batch) {}
+  public void append(RecordBatch batch) {}
 
   @Override
   public void confirm() {}

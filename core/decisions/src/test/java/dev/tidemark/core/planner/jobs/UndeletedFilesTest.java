@@ -2,9 +2,9 @@ package dev.tidemark.core.planner.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.protocol.ToPeer;
@@ -31,7 +31,7 @@ class UndeletedFilesTest {
     }
 
     @Override
-    public void append(Batch batch) {}
+    public void append(RecordBatch batch) {}
 
     @Override
     public void confirm() {}

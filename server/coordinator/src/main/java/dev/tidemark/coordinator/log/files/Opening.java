@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The one way in which a directory is opened. Before Ratis sees it, it is reduced to what a {@link
- * Survey} trusts, without padding, and all of that is synced. What was cut decides the rest:
+ * LogSurvey} trusts, without padding, and all of that is synced. What was cut decides the rest:
  *
  * <table>
  *   <caption>What a member does about a cut</caption>
@@ -73,10 +73,10 @@ public final class Opening {
   private AppliedMark open() throws IOException {
     OptionalLong applied = AppliedMark.read(directory.applied());
     boolean diverged = Files.exists(directory.diverged());
-    Survey survey =
+    LogSurvey survey =
         diverged
-            ? Survey.of(List.of(), List.of())
-            : Survey.of(folder.snapshots(), folder.logFiles());
+            ? LogSurvey.of(List.of(), List.of())
+            : LogSurvey.of(folder.snapshots(), folder.logFiles());
     Optional<String> loss =
         diverged ? Optional.of("it differs from the majority's") : loss(survey, applied);
     if (loss.isPresent()) {
@@ -89,8 +89,8 @@ public final class Opening {
       LOG.warn("The log is cut after entry {}, and all numbers jump", survey.end().index());
       long nowMs = roster.forceNow();
       if (accepted) {
-        // A tally rises more slowly than the clock, so this is above any that the store has.
-        directory.tally().write(Math.max(nowMs, directory.tally().read()));
+        // A generation rises more slowly than the clock, so this is above any that the store has.
+        directory.generation().write(Math.max(nowMs, directory.generation().read()));
       }
     }
     // Saved before the mark, or a kill before the founding would pass for a lost roster.
@@ -111,7 +111,7 @@ public final class Opening {
     return mark;
   }
 
-  private Optional<String> loss(Survey survey, OptionalLong applied) throws IOException {
+  private Optional<String> loss(LogSurvey survey, OptionalLong applied) throws IOException {
     Optional<String> entries = lostEntries(survey, applied);
     if (entries.isEmpty() && Files.exists(directory.old())) {
       entries = Optional.of(Files.readString(directory.old()));
@@ -124,7 +124,7 @@ public final class Opening {
     return Optional.of(entries.map(also -> also + ". Also, " + identity).orElse(identity));
   }
 
-  private Optional<String> lostEntries(Survey survey, OptionalLong applied) throws IOException {
+  private Optional<String> lostEntries(LogSurvey survey, OptionalLong applied) throws IOException {
     // Without a mark, a sound entry after a bad one is taken to show that both were synced.
     long synced = Math.max(survey.synced(), applied.orElse(survey.lastSeen()));
     if (alone) {
@@ -159,12 +159,12 @@ public final class Opening {
     }
   }
 
-  private void reduceTo(Survey survey, boolean keepsTheRest) throws IOException {
+  private void reduceTo(LogSurvey survey, boolean keepsTheRest) throws IOException {
     Set<Path> kept = new HashSet<>();
     if (survey.snapshot().isPresent()) {
       kept.add(folder.putInPlace(survey.snapshot().get()));
     }
-    for (Survey.Run run : survey.runs()) {
+    for (LogSurvey.Run run : survey.runs()) {
       kept.add(run.file().close(run.oldest(), run.newest()));
     }
     folder.sync();

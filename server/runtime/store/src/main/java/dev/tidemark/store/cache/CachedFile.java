@@ -3,7 +3,7 @@ package dev.tidemark.store.cache;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.Checksums;
 import dev.tidemark.store.Interruptible;
-import dev.tidemark.store.Transfer;
+import dev.tidemark.store.ObjectTransfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -38,11 +38,11 @@ final class CachedFile {
     WHOLE
   }
 
-  private record Arriving(Path partial, Transfer transfer) implements State {}
+  private record Arriving(Path partial, ObjectTransfer transfer) implements State {}
 
   /** Returns once the transfer is whole. */
   interface Filler {
-    void fill(Transfer transfer) throws IOException;
+    void fill(ObjectTransfer transfer) throws IOException;
   }
 
   final Path path;
@@ -153,7 +153,7 @@ final class CachedFile {
   private synchronized State begin(StoredObject object) throws IOException {
     if (state == AtRest.ABSENT) {
       Path partial = Files.createFile(temporaries.get());
-      Transfer transfer = Transfer.into(object, partial);
+      ObjectTransfer transfer = ObjectTransfer.into(object, partial);
       transfer.reportTo(bytes -> progress.accept(bytes));
       state = new Arriving(partial, transfer);
     }

@@ -3,8 +3,8 @@ package dev.tidemark.store.cache;
 import dev.tidemark.store.Interruptible;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.ObjectTransfer;
 import dev.tidemark.store.Source;
-import dev.tidemark.store.Transfer;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,12 +36,12 @@ final class Fetch {
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("fetch-", 1).factory());
 
-  private final Transfer transfer;
+  private final ObjectTransfer transfer;
   private final ObjectStore store;
   private final Peers peers;
   private double storeBytesPerMs;
 
-  Fetch(Transfer transfer, ObjectStore store, Peers peers) {
+  Fetch(ObjectTransfer transfer, ObjectStore store, Peers peers) {
     this.transfer = transfer;
     this.store = store;
     this.peers = peers;

@@ -1,7 +1,7 @@
 package dev.tidemark.store.cache;
 
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.store.Transfer;
+import dev.tidemark.store.ObjectTransfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -72,7 +72,7 @@ public final class Hold implements AutoCloseable {
    * comes from the store or a peer: see {@link Fetch}. After a failure or an interrupt, the next
    * call goes on where this one stopped.
    *
-   * @param progress see {@link Transfer#reportTo}
+   * @param progress see {@link ObjectTransfer#reportTo}
    */
   public Path fetch(Peers peers, LongConsumer progress) throws IOException {
     entry.file.reportTo(progress);

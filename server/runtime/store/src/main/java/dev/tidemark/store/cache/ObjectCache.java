@@ -3,7 +3,7 @@ package dev.tidemark.store.cache;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
-import dev.tidemark.store.Transfer;
+import dev.tidemark.store.ObjectTransfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +62,7 @@ public final class ObjectCache {
   private final LongSupplier clockMs;
   private final LongSupplier freeBytes;
   private final AtomicLong temporaries = new AtomicLong();
-  private final Set<Transfer> fetching = ConcurrentHashMap.newKeySet();
+  private final Set<ObjectTransfer> fetching = ConcurrentHashMap.newKeySet();
 
   private final Map<Path, Entry> entries = new HashMap<>();
 
@@ -135,14 +135,14 @@ public final class ObjectCache {
       }
     }
     byte[] bytes = new byte[Math.toIntExact(object.length())];
-    Transfer transfer = Transfer.into(object, bytes);
+    ObjectTransfer transfer = ObjectTransfer.into(object, bytes);
     transfer.reportTo(progress);
     new Fetch(transfer, store, peers).run();
     return bytes;
   }
 
   /** Completes a transfer into one of its files. */
-  void fetch(Transfer transfer, Peers peers) throws IOException {
+  void fetch(ObjectTransfer transfer, Peers peers) throws IOException {
     fetching.add(transfer);
     try {
       makeRoom(0);
@@ -171,7 +171,7 @@ public final class ObjectCache {
   }
 
   private long spareBytes() {
-    long promised = fetching.stream().mapToLong(Transfer::missingBytes).sum();
+    long promised = fetching.stream().mapToLong(ObjectTransfer::missingBytes).sum();
     return freeBytes.getAsLong() - promised - idleBytes();
   }
 

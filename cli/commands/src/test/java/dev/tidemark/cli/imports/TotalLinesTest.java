@@ -1,0 +1,77 @@
+package dev.tidemark.cli.imports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A slash ends a line of these tables. */
+class TotalLinesTest extends FilesTest {
+  private static final List<String> MODES = List.of("--id=id", "--upsert", "--patch");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,brand,price,stock,tag,/a,Oak,Elm,1299.99,1500,x,/b,Ash,Elm,10.75,12,y,/Total,,,1310.74,1512,,",
+        "id,title,price/a,Oak,4/b,,5/Total,,9",
+        "price,title,id/4,Oak,a/5,Ash,b/9,,Total",
+        "id,price/a,1.2E+03/b,5.0E-01/Total,1.2005E+03",
+        "id,title,brand,price/a,Oak,Elm,4/b,Ash,Elm,5/Total,2 products,,9",
+        "id,price,stock/a,4.5,1/b,5,2/TOTAL:,4.75,3",
+        "id,price,title/a,4,Oak/b,5,Ash/ Grand Total ,9",
+        "id,price,_upsert/a,4,true/b,-1,true/Total,3,",
+        "id,price/a,'$1,000.50'/b,$20/Sum,'$1,020.50'",
+        "id;price/a;1.000,50 €/b;20 €/Summe;1.020,50 €",
+        "id,price/a,33.33/b,33.33/Total,66.67",
+        "id,stock/a,4/Subtotal,4/b,5/Subtotal,5/,/Total,9",
+        "id,title,stock/a,Oak,4/a Total,,4/b,Ash,5/b Total,,5",
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,,9",
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,2,9",
+        "id,stock/a,4/Total,4/id,stock/b,5/Total,5"
+      })
+  void sumsAreLeftOutHoweverTheRowsAreSaved(String table) throws IOException {
+    for (String mode : MODES) {
+      doubts.clear();
+
+      assertThat(ids(table, mode)).as(mode).containsExactly("a", "b");
+      assertThat(doubts).anyMatch(each -> each.endsWith("a sum of the others, and is left out."));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9",
+        "id,uses/the,40/of,25/sum,3",
+        "id,stock/a,0/b,0/Total,0",
+        "id,stock/a,4/b,5/Colgate Total,9",
+        "id,title,stock/a,Oak,4/b,Ash,5/Colgate Total,,3",
+        "id,title,stock/1,Oak,4/2,Ash,5/3,Total,9",
+        "id,stock,_delete/a,4,/b,,1/Total,,1"
+      })
+  void rowsThatAreOnlyCalledSoAreKept(String table) throws IOException {
+    for (String mode : MODES) {
+      assertThat(ids(table, mode)).as(mode).hasSize(3);
+    }
+  }
+
+  @Test
+  void aPatchThatCouldBeEitherStopsTheImport() throws IOException {
+    String table = "id,title,price/a,Oak,4/b,Ash,5/Total,,7";
+
+    assertThatThrownBy(() -> ids(table, "--upsert"))
+        .hasMessageContainingAll("line 4", "totals", "--format csv");
+    assertThat(ids(table, "--upsert", "--format=CSV")).containsExactly("a", "b", "Total");
+    assertThat(ids(table)).containsExactly("a", "b");
+  }
+
+  private List<String> ids(String table, String... flags) throws IOException {
+    return read(table.replace('/', '\n') + "\n", flags).stream()
+        .map(row -> row.substring(0, row.indexOf(" {")))
+        .toList();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftName;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Replays what an earlier release left in the log, with the meaning that it had then. Members begin
+ * at different snapshots, so any other meaning would leave them with different catalogs ({@code
+ * UpgradeTest}). The rest of the catalog applies only today's rules.
+ *
+ * <p>This runs at the first start after an upgrade, until a snapshot covers the old entries. The
+ * first planner then brings the drafts that are still open under today's rules, in {@code
+ * OlderDrafts}.
+ */
+public final class Upgrader {
+  private final Catalog catalog;
+  private final int format;
+
+  Upgrader(Catalog catalog, int format) {
+    this.catalog = catalog;
+    this.format = format;
+  }
+
+  /**
+   * Whether this is a draft that began in format 3, and is not yet {@link CatalogRecord.Upgraded}.
+   */
+  public static boolean awaitsUpgrade(CollectionState state) {
+    return state.sinceFork().filter(changes -> !changes.inFormat4()).isPresent();
+  }
+
+  void replay(CatalogRecord record) {
+    switch (record) {
+      case CatalogRecord.Redefined r when format < 3 ->
+          catalog.edit(r, edit -> edit.redefineAtOnce(r.spec()));
+      case CatalogRecord.Published r when format < 3 -> catalog.publish(r, sealedRows(r.draft()));
+      case CatalogRecord.Checkpointed r when format < 3 ->
+          catalog.checkpoint(r, sealedRows(r.collection()));
+      case CatalogRecord.Drafted r when format < 4 -> draft(r);
+      // Dropped collections were not remembered.
+      case CatalogRecord.Dropped(String name) when format < 4 -> catalog.remove(name);
+      // Writes were not counted as usage.
+      case CatalogRecord.Saved r when format < 5 -> catalog.save(r);
+      default -> catalog.replay(record);
+    }
+  }
+
+  /**
+   * A draft of format 2 noted none of its collection's changes, and one of format 3 not its age.
+   */
+  private void draft(CatalogRecord.Drafted record) {
+    String name = DraftName.owner(record.spec().name());
+    CollectionState owner = catalog.get(name);
+    if (format < 3) {
+      catalog.draft(record, sealedRows(name), owner.newestSpec().fieldsNotIn(record.spec()), null);
+    } else {
+      SavedRows rows = SavedRows.of(owner);
+      catalog.draft(record, rows, List.of(), ChangesSinceFork.from(rows, false, 0));
+    }
+  }
+
+  /**
+   * Up to format 2 a copy took no waiting change but seals. Later records name its segments' ids.
+   */
+  private SavedRows sealedRows(String name) {
+    CollectionState state = catalog.get(name);
+    return SavedRows.of(
+        state, state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList());
+  }
+
+  /** How format 3 carried a collection's changes into a draft, where that differs from today. */
+  static final class OlderDraftEdit extends SinceForkEdit {
+    OlderDraftEdit(CollectionEdit edit, CollectionState before) {
+      super(edit, before);
+    }
+
+    @Override
+    void noteDefinition(CollectionSpec newest) {
+      // Only an Inherited record noted a new definition.
+    }
+
+    @Override
+    void markFollowed(Set<String> sources) {
+      // Nothing marked which of a copy's seals came from its collection.
+    }
+
+    /** The revisions came last, and no definition was ever lifted off again. */
+    @Override
+    void carry(CatalogRecord.Carried record, long age) {
+      layEntries(record, null, age);
+      layTombstones(record);
+    }
+
+    @Override
+    boolean copyJudgesAlike(ChangesSinceFork.Entry entry, long age) {
+      return true;
+    }
+
+    @Override
+    boolean canRunAgain(ChangesSinceFork.Entry entry) {
+      return entry.byFilter();
+    }
+
+    /** Each delete ran alone, and another job kept the revisions of the rows that it took. */
+    @Override
+    int runAgain(List<ChangesSinceFork.Entry> entries, long after) {
+      ChangesSinceFork.Entry delete = entries.getFirst();
+      CollectionSpec source = sinceFork().source();
+      edit.convert(Transfer.Kind.REFILTERED, source, delete.pieces(), 0);
+      if (!sinceFork().noRevisions()) {
+        ShardSet shards =
+            delete.pieces().stream().map(Piece::shards).reduce(ShardSet.EMPTY, ShardSet::union);
+        List<Piece> rows = Piece.cutTo(shards, sinceFork().rowsThrough(delete.through()));
+        edit.convert(Transfer.Kind.TOMBSTONES, source, rows, after);
+      }
+      return 1;
+    }
+  }
+}

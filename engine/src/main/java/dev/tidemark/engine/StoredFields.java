@@ -1,8 +1,0 @@
-package dev.tidemark.engine;
-
-/** A row's values that are just those of a row of a table, which can give them again. */
-public interface StoredFields extends MeasuredFields {
-  RowTable table();
-
-  int row();
-}

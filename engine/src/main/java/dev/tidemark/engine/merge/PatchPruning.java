@@ -1,0 +1,142 @@
+package dev.tidemark.engine.merge;
+
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowFields;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.engine.RowMark;
+import dev.tidemark.engine.history.IdWalk.Entry;
+import dev.tidemark.engine.history.LastRevision;
+import dev.tidemark.engine.history.LayerSizes;
+import dev.tidemark.engine.history.RowHistory;
+import dev.tidemark.engine.history.RowWrite;
+import dev.tidemark.engine.history.WriteStep;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Finds which of an id's column patches must stay, in a compaction that does not rewrite its row.
+ * It carries out all the id's writes. A patch goes if it is ignored, or if later ones leave no
+ * {@link Trace} of it before any other write could see it. So a few stay for each field at most.
+ *
+ * <p>Those keep their seals and revisions, and are not merged into one. Another job or a copy may
+ * have taken in any first part of the history, and carries out only what follows. A merged patch
+ * would there be stopped by its own first half's revision ({@code PatchPruningTest}).
+ */
+public final class PatchPruning {
+  /** What a patch can leave behind. The last patch to leave each stays. */
+  private sealed interface Trace {
+    record Value(String field) implements Trace {}
+
+    /** A row's fields are returned in the order that it got them. */
+    record Position(String field) implements Trace {}
+
+    record Removal(String field) implements Trace {}
+
+    record Revision() implements Trace {}
+  }
+
+  private record Patch(int place, WriteStep step, Row line) {}
+
+  private final RowParser parser;
+  private final RowHistory history;
+  private final List<WriteStep> kept = new ArrayList<>(2);
+
+  /** Of the inputs' patches since the last write elsewhere. */
+  private final Map<Trace, Patch> traces = new HashMap<>();
+
+  private int patches;
+  private boolean possible = true;
+
+  private PatchPruning(RowParser parser) {
+    this.parser = parser;
+    history = new RowHistory(List.of(), parser);
+  }
+
+  /**
+   * The steps that stand for the leading entries, given all the id's entries. It is empty if the id
+   * must be settled instead: if those have other writes too, or if a revision is expiring, since
+   * even an ignored patch then has an effect ({@link LastRevision#stops}).
+   */
+  static Optional<List<WriteStep>> of(List<Entry> entries, RowParser parser) {
+    List<Entry> inputs = entries.stream().filter(Entry::leads).toList();
+    if (inputs.stream().anyMatch(entry -> entry.mark().kind() != RowMark.Kind.STEPS)) {
+      return Optional.empty();
+    }
+    var seals = new HashSet<Long>();
+    RowWrite.forEach(inputs, write -> seals.add(write.seal()));
+    var pruning = new PatchPruning(parser);
+    RowWrite.forEach(entries, write -> pruning.carryOut(write, seals.contains(write.seal())));
+    pruning.keepTraced();
+    return pruning.possible ? Optional.of(pruning.kept) : Optional.empty();
+  }
+
+  /** Whether a step is one that has stayed, which is known to take effect. */
+  public static boolean hasPassed(WriteStep step) {
+    return step.bound() == WriteStep.Bound.NONE;
+  }
+
+  private void carryOut(RowWrite write, boolean isInput) {
+    WriteStep step = write.step();
+    if (isInput && step != null) {
+      carryOut(new Patch(patches++, step, parser.storedLine(step.line())));
+      return;
+    }
+    keepTraced();
+    history.carryOut(write);
+    possible &= !history.revision.isDated();
+    if (write.mark().isSettled()) {
+      kept.clear();
+    }
+  }
+
+  private void carryOut(Patch patch) {
+    Row line = patch.line();
+    possible &= LayerSizes.isColumnPatch(line);
+    Set<String> added = addedBy(line);
+    if (history.add(patch.step())) {
+      line.values().keySet().forEach(field -> traces.put(new Trace.Value(field), patch));
+      added.forEach(field -> traces.put(new Trace.Position(field), patch));
+      line.edit().removed().forEach(field -> traces.put(new Trace.Removal(field), patch));
+      if (patch.step().mark().kind() == RowMark.Kind.REVISED) {
+        traces.put(new Trace.Revision(), patch);
+      }
+    }
+  }
+
+  /** The fields that a line gives, and that the row lacks. No value of the row is read. */
+  private Set<String> addedBy(Row line) {
+    var added = new HashSet<>(line.values().keySet());
+    RowFields row = history.fields();
+    if (row != null) {
+      for (byte field : row.shape()) {
+        added.remove(row.fields().get(RowFields.placeOf(field)).name());
+      }
+    }
+    return added;
+  }
+
+  private void keepTraced() {
+    var traced = new TreeSet<>(Comparator.comparingInt(Patch::place));
+    traced.addAll(traces.values());
+    traced.forEach(patch -> kept.add(unconditional(patch)));
+    traces.clear();
+  }
+
+  /** Its condition and the limit on a row's size held for values that may now be left out. */
+  private static WriteStep unconditional(Patch patch) {
+    Row line = patch.line();
+    byte[] text =
+        line.edit().condition().isEmpty()
+            ? patch.step().line()
+            : line.with(line.edit().withoutCondition()).line();
+    return new WriteStep(
+        patch.step().seal(), patch.step().mark(), false, WriteStep.Bound.NONE, false, text);
+  }
+}

@@ -1,0 +1,2 @@
+/** Reads segments back, and decides which rows and patches a compaction keeps. */
+package dev.tidemark.engine.merge;

@@ -1,0 +1,123 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.archive.ArchiveService;
+import dev.tidemark.coordinator.cells.CellFence;
+import dev.tidemark.coordinator.cells.Predecessors;
+import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.coordinator.trace.LastMinute;
+import dev.tidemark.coordinator.trace.Tracer;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.UpgradeStatus;
+import dev.tidemark.wire.Wire;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each call to the part of the coordinator that answers it, which for most is the planner. It
+ * adds to a status what the planner cannot know, such as the members' health and the traces.
+ *
+ * @param generation null unless the coordinator is alone in its group
+ */
+record CallRouter(
+    Inbox inbox,
+    CellFence fence,
+    CatalogReplica replica,
+    ReplicatedLog log,
+    Roster roster,
+    Wire wire,
+    Tracer tracer,
+    HealthReports health,
+    ArchiveService archive,
+    @Nullable DirectoryGeneration generation) {
+
+  <R> CompletableFuture<R> answer(Call<R> call) {
+    Class<R> type = call.replyType();
+    return switch (call) {
+      case Call.Cluster cluster ->
+          inbox
+              .call(cluster)
+              .thenCombineAsync(
+                  tracer.lastMinute(), (s, recent) -> type.cast(withMembers(s, recent)));
+      case Call.ListCollections list -> summaries(list).thenApply(type::cast);
+      case Call.ListActive list -> summaries(list).thenApply(type::cast);
+      case Call.Append append ->
+          fence.guard(
+              call, () -> tracer.appending(append, () -> inbox.call(append)).thenApply(type::cast));
+      case Call.Submit submit ->
+          fence.guard(
+              call, () -> tracer.submitted(submit, () -> inbox.call(submit)).thenApply(type::cast));
+      case Call.Join join ->
+          fence.guard(
+              call,
+              () ->
+                  inbox
+                      .call(new Call.Join(join.report(), join.base(), roster.coordinators()))
+                      .thenApply(type::cast));
+      case Call.Upgrade upgrade -> fence.guard(call, () -> upgrade(upgrade).thenApply(type::cast));
+      case Call.Unused unused -> fence.guard(call, () -> deletable(unused).thenApply(type::cast));
+      case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
+      case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
+      case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
+      default ->
+          fence
+              .guard(call, () -> plan(call))
+              .thenCompose(
+                  reply ->
+                      reply instanceof CollectionStatus status
+                          ? tracer
+                              .withFreshness(status)
+                              .thenApplyAsync(found -> type.cast(health.writes().addTo(found)))
+                          : CompletableFuture.completedFuture(reply));
+    };
+  }
+
+  private CompletableFuture<Call.Summaries> summaries(Call<Call.Summaries> list) {
+    return fence
+        .guard(list, () -> inbox.call(list))
+        .thenCombineAsync(
+            tracer.lastMinute(), (all, recent) -> health.writes().addTo(recent.addTo(all)));
+  }
+
+  private CompletableFuture<Call.FileList> deletable(Call.Unused call) {
+    CompletableFuture<Call.FileList> unused = inbox.call(call);
+    return (generation == null ? unused : unused.thenCompose(generation::onceWitnessed))
+        .thenComposeAsync(archive::deletable);
+  }
+
+  /** A process that goes back to the old release after this check is refused at its hello. */
+  private CompletableFuture<UpgradeStatus> upgrade(Call.Upgrade call) {
+    return inbox
+        .call(Call.Upgrade.STATUS)
+        .thenCompose(
+            before -> {
+              health.addTo(before).requireSupportFor(call.level());
+              return call.level() > before.level()
+                  ? inbox.call(call)
+                  : CompletableFuture.completedFuture(before);
+            })
+        .thenApply(health::addTo);
+  }
+
+  private <R> CompletableFuture<R> plan(Call<R> call) {
+    return Call.unguarded(call) instanceof Call.Replacing replacing
+        ? Predecessors.clearWayFor(replacing, inbox::call, wire).thenCompose(_ -> inbox.call(call))
+        : inbox.call(call);
+  }
+
+  /** From the committed catalog, so that a search waits neither for the planner nor for a batch. */
+  private CompletableFuture<Call.Confirmed> confirm(Call.Confirm read) {
+    return log.confirm(log.leadingTerm()).thenApply(_ -> replica.answer(read));
+  }
+
+  private ClusterStatus withMembers(ClusterStatus status, LastMinute recent) {
+    List<ClusterStatus.Member> members =
+        roster.members().stream()
+            .map(m -> new ClusterStatus.Member(m.id(), m.address(), log.poller().isUp(m.id())))
+            .toList();
+    return health.addTo(archive.addTo(status), members, recent, replica.level());
+  }
+}
