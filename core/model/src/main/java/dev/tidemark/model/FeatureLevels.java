@@ -6,11 +6,14 @@ package dev.tidemark.model;
  * journal/feature-levels.md says how to gate a change.
  */
 public record FeatureLevels(int lowest, int highest) {
-  /** All that release 0.6.0 does, and the level of whatever was stored before it. */
+  /** All that commit 367849ef does, and the level of whatever was stored before it. */
   public static final int FIRST = 1;
 
+  /** What release 0.6.0 adds to that. */
+  public static final int SECOND = 2;
+
   /** Of this release. One that adds a level also supports the highest of the release before. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, FIRST);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, SECOND);
 
   public boolean contains(int level) {
     return lowest <= level && level <= highest;
