@@ -40,8 +40,7 @@ final class ExpectedFailure implements InvocationInterceptor {
       throw failure;
     }
     if (!bug.race()) {
-      String stated =
-          "docs/known-issues.md" + (bug.limit().isEmpty() ? "" : " and docs/" + bug.limit());
+      String stated = "README.md" + (bug.limit().isEmpty() ? "" : " and docs/" + bug.limit());
       Assertions.fail(bug.id() + " no longer shows: remove @KnownBug, and its line in " + stated);
     }
   }

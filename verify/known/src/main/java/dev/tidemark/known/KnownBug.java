@@ -7,9 +7,9 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that asserts the right behaviour, and fails because of an issue in
- * docs/known-issues.md, or of a {@link #limit} that no rule can remove. It counts as skipped while
- * it fails for that reason. It fails the build if it fails for another, or passes.
+ * Marks a test that asserts the right behaviour, and fails because of an issue in the README, or of
+ * a {@link #limit} that no rule can remove. It counts as skipped while it fails for that reason. It
+ * fails the build if it fails for another, or passes.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
