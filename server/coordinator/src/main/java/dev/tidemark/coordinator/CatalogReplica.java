@@ -64,7 +64,7 @@ final class CatalogReplica implements ReplicatedState {
   /** Encodes an entry that this member is about to append. */
   byte[] encode(LogEntry entry) {
     boolean hasCollection =
-        entry instanceof LogEntry.Planned(RecordBatch batch)
+        entry instanceof LogEntry.Planned(RecordBatch batch, _)
             && batch.records().stream()
                 .anyMatch(CatalogRecord.CollectionRestored.class::isInstance);
     byte[] bytes = hasCollection ? Format.encodeSharing(entry) : Format.encode(entry);
@@ -86,8 +86,8 @@ final class CatalogReplica implements ReplicatedState {
     LogEntry decoded = decode(entry);
     synchronized (this) {
       boolean accepted = apply(decoded, Format.of(entry));
-      if (accepted && decoded instanceof LogEntry.Planned(RecordBatch batch)) {
-        unarchived.applied(batch, entry, catalog);
+      if (accepted && decoded instanceof LogEntry.Planned planned) {
+        unarchived.applied(planned, entry, catalog);
       } else if (accepted) {
         unarchived.restartAt(catalog);
       }
@@ -99,7 +99,7 @@ final class CatalogReplica implements ReplicatedState {
 
   private boolean apply(LogEntry entry, int format) {
     return switch (entry) {
-      case LogEntry.Planned(RecordBatch batch) -> catalog.apply(batch, format);
+      case LogEntry.Planned(RecordBatch batch, _) -> catalog.apply(batch, format);
       case LogEntry.ReceiptsStaged staged -> {
         if (!catalog.hasHadCollections()) {
           catalog.receipts().stage(staged.receipts());

@@ -475,7 +475,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       long nowMs = System.currentTimeMillis();
       oldDisk.begin(before, Breaks.baseOfSkip(before, nowMs));
       RecordBatch skip = Breaks.skip(before, nowMs);
-      return log.append(Format.encode(new LogEntry.Planned(skip)))
+      return log.append(Format.encode(new LogEntry.Planned(skip, nowMs)))
           .thenAccept(
               accepted -> roster.learn(roster.group(), accepted ? owed.carriedOut() : owed));
     }
@@ -501,7 +501,8 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public CompletableFuture<Boolean> append(RecordBatch batch) {
       long started = System.nanoTime();
-      CompletableFuture<Boolean> accepted = log.append(replica.encode(new LogEntry.Planned(batch)));
+      var entry = new LogEntry.Planned(batch, System.currentTimeMillis());
+      CompletableFuture<Boolean> accepted = log.append(replica.encode(entry));
       tracer.appended(batch, accepted);
       var _ =
           accepted.whenComplete(

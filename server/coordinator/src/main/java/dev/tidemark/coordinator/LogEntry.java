@@ -8,7 +8,17 @@ import dev.tidemark.core.catalog.StagedReceipts;
 /** What the log holds. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface LogEntry {
-  record Planned(RecordBatch batch) implements LogEntry {}
+  /**
+   * A planner's batch.
+   *
+   * @param timeMs the Unix time at which the leader logged it, or 0 if it did not say. Only the
+   *     archive reads it, since a member that restarts applies an entry long after it was saved.
+   */
+  record Planned(RecordBatch batch, long timeMs) implements LogEntry {
+    public Planned(RecordBatch batch) {
+      this(batch, 0);
+    }
+  }
 
   /** Some of the receipts of a backup that is about to be {@link Restored}. */
   record ReceiptsStaged(StagedReceipts receipts) implements LogEntry {}

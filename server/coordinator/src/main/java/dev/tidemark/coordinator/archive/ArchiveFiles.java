@@ -48,6 +48,13 @@ final class ArchiveFiles {
     throw new DamagedArchiveException(key + " fails its checksum");
   }
 
+  /** Fails as damage unless the store has the file. */
+  static void require(ArchiveStore store, String key) throws IOException {
+    if (store.get(key, 1).isEmpty()) {
+      throw missing(key);
+    }
+  }
+
   static int length(String key) {
     Matcher name = KEY.matcher(key);
     if (!name.matches()) {

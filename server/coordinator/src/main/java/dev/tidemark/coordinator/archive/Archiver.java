@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *       then takes a snapshot. So a higher generation never begins with an older state.
  *   <li>A cluster that has never had a collection writes nothing, so coordinators that have lost
  *       their disks hide no archive behind an empty one.
+ *   <li>A generation that has lost a file is given up, and counts as lag until the next has begun.
  * </ul>
  */
 public final class Archiver implements KeptStates {
@@ -79,6 +80,10 @@ public final class Archiver implements KeptStates {
   private volatile @Nullable Pruned pruned;
   private long shippedAtMs;
 
+  // Confined to the thread that maintains.
+  private final ArchiveAudit audit;
+  private @Nullable ArchivedSnapshot newestSnapshot;
+
   /** {@code history} is how long every state is kept. With zero, only the latest is. */
   public Archiver(
       Host host, ArchiveStore store, UnarchivedLog log, Duration history, LongSupplier unixTimeMs) {
@@ -88,6 +93,7 @@ public final class Archiver implements KeptStates {
     this.historyMs = history.toMillis();
     this.unixTimeMs = unixTimeMs;
     retention = new Retention(store, historyMs);
+    audit = new ArchiveAudit(store);
   }
 
   /** How far the archive has come, if this member is writing it. */
@@ -118,7 +124,7 @@ public final class Archiver implements KeptStates {
     }
   }
 
-  /** Takes the archive over, adds a snapshot and prunes, as far as each is due. */
+  /** Takes the archive over, prunes it, adds a snapshot and audits it, as far as each is due. */
   void maintain() throws IOException {
     long term = host.leadingTerm();
     if (term == 0 || !log.hasAnythingToArchive()) {
@@ -131,13 +137,26 @@ public final class Archiver implements KeptStates {
     if (progress.isEmpty()) {
       return;
     }
-    // In this order, since pruning may be what makes room in a full store.
-    if (isPruningDue(progress.get().generation())) {
-      prune(progress.get());
+    try {
+      maintain(progress.get());
+    } catch (DamagedArchiveException e) {
+      LOG.warn("The archive begins a new generation, since {}", e.getMessage());
+      log.abandon(progress.get().generation());
+      throw e;
     }
-    if (isSnapshotDue(progress.get())) {
-      addSnapshot(progress.get());
-      prune(progress.get());
+  }
+
+  /** Pruning may be what makes room in a full store, where a snapshot fails again and again. */
+  private void maintain(ArchiveProgress progress) throws IOException {
+    if (isPruningDue(progress.generation())) {
+      prune(progress);
+    }
+    if (newestSnapshot != null) {
+      audit.runIfDue(newestSnapshot, progress, unixTimeMs.getAsLong());
+    }
+    if (isSnapshotDue(progress)) {
+      addSnapshot(progress);
+      prune(progress);
     }
   }
 
@@ -147,6 +166,7 @@ public final class Archiver implements KeptStates {
     ArchiveIndex own = all.only(generation -> generation.cluster() == host.cluster());
     Optional<Generation> heard = log.progress().map(ArchiveProgress::generation);
     if (heard.isPresent() && own.endsWith(heard.get())) {
+      newestSnapshot = own.snapshots().getLast();
       tenure = new Tenure(term, heard.get());
       return;
     }
@@ -221,14 +241,9 @@ public final class Archiver implements KeptStates {
     if (log.progressOf(generation).isEmpty()) {
       return; // The image may be from after a break.
     }
-    try {
-      long bytes = ArchivedSnapshot.write(store, generation, image, oldestUpload, nowMs).bytes();
-      log.snapshotted(
-          generation, new ArchiveProgress.LastSnapshot(nowMs, progress.logWeight(), bytes));
-    } catch (DamagedArchiveException e) {
-      log.abandon(generation);
-      throw e;
-    }
+    long bytes = ArchivedSnapshot.write(store, generation, image, oldestUpload, nowMs).bytes();
+    log.snapshotted(
+        generation, new ArchiveProgress.LastSnapshot(nowMs, progress.logWeight(), bytes));
   }
 
   private boolean isPruningDue(Generation generation) {
@@ -244,6 +259,7 @@ public final class Archiver implements KeptStates {
   private void prune(ArchiveProgress progress) throws IOException {
     long nowMs = unixTimeMs.getAsLong();
     Retention.Plan plan = retention.plan(progress, nowMs);
+    newestSnapshot = plan.index().snapshots().getLast();
     pruned = new Pruned(progress.generation(), plan.kept(), nowMs, false);
     retention.carryOut(plan);
     pruned = new Pruned(progress.generation(), plan.kept(), nowMs, !plan.kept().expires());

@@ -18,7 +18,7 @@ record LogPart(String key, long from, long to, long uploadEpoch) {
       Pattern.compile(
           "[^.]*\\.([0-9]{18})\\.log-([0-9]{1,18})-([0-9]{1,18})" + ArchiveFiles.ENDING);
 
-  /** An encoded {@code LogEntry.Planned}, and the Unix time at which it was applied. */
+  /** An encoded {@code LogEntry.Planned}, and the Unix time at which its leader logged it. */
   @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
   record Entry(long timeMs, byte[] bytes) {}
 
@@ -59,6 +59,10 @@ record LogPart(String key, long from, long to, long uploadEpoch) {
                     Long.parseLong(name.group(1)),
                     Long.parseLong(name.group(3))))
         .toList();
+  }
+
+  static String missingAfter(Generation generation, long position) {
+    return "the log after %s%s is missing".formatted(ArchiveStore.DATA, generation.at(position));
   }
 
   List<Entry> read(ArchiveStore store) throws IOException {

@@ -65,7 +65,7 @@ final class LogReplay {
         return;
       }
       if (!(Format.decode(entry.bytes(), LogEntry.class)
-              instanceof LogEntry.Planned(RecordBatch batch))
+              instanceof LogEntry.Planned(RecordBatch batch, _))
           || !catalog.apply(batch, Format.of(entry.bytes()))) {
         return;
       }
@@ -74,9 +74,7 @@ final class LogReplay {
   }
 
   private String whyStopped(Generation generation, List<Fetched> failed) throws IOException {
-    String why =
-        "the log after %s%s is missing"
-            .formatted(ArchiveStore.DATA, generation.at(catalog.position()));
+    String why = LogPart.missingAfter(generation, catalog.position());
     for (Fetched each : failed) {
       if (each.part().to() > catalog.position()) {
         if (!(each.failure() instanceof DamagedArchiveException bad)) {

@@ -81,6 +81,10 @@ final class Retention {
   Plan plan(ArchiveProgress progress, long nowMs) throws IOException {
     Generation own = progress.generation();
     ArchiveIndex index = ArchiveIndex.read(store).only(each -> each.compareTo(own) <= 0);
+    // A listing without this generation would release all that the history needs (ArchiveTest).
+    if (!index.endsWith(own)) {
+      throw new DamagedArchiveException(own.claimKey() + ".*.snapshot-* is missing");
+    }
     var cuts = new ArrayList<Cut>();
     var earlier = new ArrayList<Needs>();
     for (ArchiveIndex history : earlierHistories(index, own)) {

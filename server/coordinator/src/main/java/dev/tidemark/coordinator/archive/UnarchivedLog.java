@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.archive;
 
+import dev.tidemark.coordinator.LogEntry;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.RecordBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,16 +66,17 @@ public final class UnarchivedLog {
     this.unixTimeMs = unixTimeMs;
   }
 
-  /** Takes a batch that {@code catalog} has just accepted. */
-  public synchronized void applied(RecordBatch batch, byte[] encoded, Catalog catalog) {
+  /** Takes an entry that {@code catalog} has just accepted. */
+  public synchronized void applied(LogEntry.Planned entry, byte[] encoded, Catalog catalog) {
     // Time passes in an idle cluster too, and that alone is not worth a write to the store.
     boolean isChange = false;
     boolean mayFollowALoss = false;
-    for (CatalogRecord record : batch.records()) {
+    for (CatalogRecord record : entry.batch().records()) {
       isChange |= !(record instanceof CatalogRecord.EpochStarted);
       mayFollowALoss |= record instanceof CatalogRecord.NumbersSkipped;
     }
-    var held = new Held(new LogPart.Entry(unixTimeMs.getAsLong(), encoded), Point.of(catalog));
+    long timeMs = entry.timeMs() > 0 ? entry.timeMs() : unixTimeMs.getAsLong();
+    var held = new Held(new LogPart.Entry(timeMs, encoded), Point.of(catalog));
     if (mayFollowALoss || held.bytes() > MAX_ENTRY_BYTES || !catalog.hasHadCollections()) {
       restartAt(catalog);
       return;
@@ -132,9 +133,12 @@ public final class UnarchivedLog {
     return progress().filter(it -> it.generation().equals(generation));
   }
 
-  /** The generation cannot be continued. */
+  /** The generation cannot be continued, so the archive lags until another has begun. */
   synchronized void abandon(Generation generation) {
-    progress = progressOf(generation).isPresent() ? null : progress;
+    if (progressOf(generation).isPresent()) {
+      droppedSinceMs = Math.min(unarchivedSinceMs(), unixTimeMs.getAsLong());
+      progress = null;
+    }
   }
 
   synchronized boolean hasAnythingToArchive() {

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the archive costs, and what a reader makes of a damaged one. */
@@ -282,6 +284,82 @@ class ArchiveTest {
     assertThatThrownBy(() -> writeFor(1)).isInstanceOf(DamagedArchiveException.class);
     group.second();
     assertThat(latestPosition()).isEqualTo(group.catalog.position());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "histories/, true, 11",
+    "histories/, false, 11",
+    "archive/, false, 11",
+    "histories/.*snapshot, false, 11",
+    "archive/.*snapshot, true, 11",
+    "archive/.*snapshot, false, 11",
+    "log-5-, true, 11",
+    "log-5-, false, 301",
+  })
+  void aLossOfAnyFileThatARestoreNeedsShowsAsLagUntilItIsMended(
+      String lost, boolean isWritten, int withinSeconds) throws IOException {
+    writeFor(5);
+    for (int second = 0; second < 20; second++) {
+      group.second();
+    }
+    assertThat(store.keys(lost)).isNotEmpty();
+    store.keys(lost).forEach(store.files::remove);
+
+    assertThatThrownBy(
+            () -> {
+              for (int second = 0; second < withinSeconds; second++) {
+                if (isWritten) {
+                  group.append("shop");
+                }
+                group.second();
+              }
+            })
+        .isInstanceOf(DamagedArchiveException.class);
+    assertThat(group.leader().unarchived.lagMs()).isPositive();
+    assertThat(group.leader().archiver.releasedThrough()).isZero();
+
+    group.second();
+    assertThat(group.leader().unarchived.lagMs()).isZero();
+    assertThat(latestPosition()).isEqualTo(group.catalog.position());
+  }
+
+  @Test
+  void aListingThatLacksTheLeadersOwnSnapshotReleasesNoFileOfTheHistory() throws IOException {
+    var kept = new ArchivingGroup(Duration.ofHours(1), 1 << 20);
+    kept.create("shop");
+    kept.seal("shop");
+    kept.second();
+    kept.compact("shop");
+    kept.second();
+    kept.network =
+        request ->
+            request instanceof ArchiveRequest.ListKeys
+                ? ArchiveRequest.Reply.DONE
+                : kept.store.serve(request);
+
+    kept.nowMs += Duration.ofMinutes(6).toMillis();
+    var _ = catchThrowable(kept::second);
+    kept.leader().deleteFiles();
+
+    assertThat(kept.files).hasSize(2);
+  }
+
+  @Test
+  void aWriteKeepsItsTimeOnAMemberThatAppliesItLate() throws IOException {
+    var kept = new ArchivingGroup(Duration.ofHours(1), 1 << 20);
+    kept.create("shop");
+    kept.second();
+    kept.elect(1); // The first member now applies nothing, and the store hears of nothing.
+    kept.append("shop");
+    long savedMs = kept.nowMs;
+    long saved = kept.catalog.position();
+    kept.nowMs += 5_000;
+    kept.elect(0);
+    kept.second();
+
+    ArchivedState state = new ArchiveReader(kept.store).read(ArchiveReader.Wanted.at(savedMs));
+    assertThat(state.image().position()).isEqualTo(saved);
   }
 
   @Test

@@ -75,23 +75,19 @@ final class ArchivingGroup {
   final class Member implements Archiver.Host {
     private final long group = cluster;
     private long believedTerm;
-    private long applyingAtMs;
     private int applied;
     private CatalogImage image = catalog.image();
-    final UnarchivedLog unarchived =
-        new UnarchivedLog(backlogBytes, () -> applyingAtMs > 0 ? applyingAtMs : nowMs);
+    final UnarchivedLog unarchived = new UnarchivedLog(backlogBytes, () -> nowMs);
     final Archiver archiver =
         new Archiver(this, request -> network.carry(request), unarchived, history, () -> nowMs);
 
     void catchUp() {
       for (; applied < log.size(); applied++) {
         State next = log.get(applied);
-        applyingAtMs = next.timeMs();
         image = next.image();
-        unarchived.applied(
-            next.batch(), Format.encode(new LogEntry.Planned(next.batch())), new Catalog(image));
+        var entry = new LogEntry.Planned(next.batch(), next.timeMs());
+        unarchived.applied(entry, Format.encode(entry), new Catalog(image));
       }
-      applyingAtMs = 0;
       believedTerm = isDeposed() ? 0 : believedTerm;
     }
 

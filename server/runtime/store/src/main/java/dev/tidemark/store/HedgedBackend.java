@@ -186,9 +186,15 @@ final class HedgedBackend implements Backend {
     }
   }
 
+  /**
+   * An empty page is asked for twice. Restores and deletes take it for proof that the archive ends
+   * there, or that no other cluster uses the store (S3FailureTest).
+   */
   @Override
   public List<String> list(String folder, String after, int limit) throws IOException {
-    return listing(folder, () -> backend.list(folder, after, limit));
+    Hedger.Attempt<List<String>> request = () -> backend.list(folder, after, limit);
+    List<String> keys = listing(folder, request);
+    return keys.isEmpty() ? listing(folder, request) : keys;
   }
 
   <T> T listing(String folder, Hedger.Attempt<T> request) throws IOException {

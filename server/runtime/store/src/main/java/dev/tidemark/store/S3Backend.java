@@ -14,6 +14,7 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -149,13 +150,23 @@ final class S3Backend implements Backend {
                               .prefix(prefix + folder)
                               .startAfter(after.isEmpty() ? null : prefix + after)
                               .maxKeys(Math.min(limit, MAX_KEYS)))
-                  .contents()
                   .stream()
+                  .flatMap(page -> contentsOf(page).stream())
                   .limit(limit)
                   .toList());
     } catch (SdkException | UncheckedIOException e) {
       throw failure(location, "list files", e);
     }
+  }
+
+  /** The SDK reads a 200 whose body never came as the last page, with no keys (S3FailureTest). */
+  private static List<S3Object> contentsOf(ListObjectsV2Response page) {
+    Boolean hasMore = page.isTruncated();
+    if (hasMore == null
+        || (hasMore && Objects.toString(page.nextContinuationToken(), "").isEmpty())) {
+      throw SdkException.create("the reply was cut short", null);
+    }
+    return page.contents();
   }
 
   @Override

@@ -160,6 +160,33 @@ class S3FailureTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<ListBucketResult/>",
+        "<html><body>Please sign in</body></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
+      })
+  void aPageThatDoesNotSayWhereTheListingEndsIsAFailure(String page) throws IOException {
+    try (ObjectStore store = openAt(serve(exchange -> answer(exchange, 200, page)))) {
+      assertThatIOException()
+          .isThrownBy(store.tenancy()::marked)
+          .withMessageContaining("cut short");
+    }
+  }
+
+  @Test
+  void oneEmptyListingIsNotBelieved() throws IOException {
+    String key = new StoreId(7, 1).key();
+    String marks = NO_KEYS.replace("</List", "<Contents><Key>" + key + "</Key></Contents></List");
+    var asked = new AtomicBoolean();
+    try (ObjectStore store =
+        openAt(serve(call -> answer(call, 200, asked.getAndSet(true) ? marks : NO_KEYS)))) {
+      assertThat(store.tenancy().marked()).containsExactly(7L);
+    }
+  }
+
   @Test
   void aHedgeThatConflictsWithItsUploadWaitsForIt() throws IOException {
     var begun = new AtomicBoolean();

@@ -30,10 +30,20 @@ public record ArchiveEnd(long cluster, @Nullable String lastKey, long lagMs, lon
   public record Heard(List<ArchiveEnd> ends) {
     static final Heard NOTHING = new Heard(List.of());
 
-    /** One process's next word. If that names no file, it keeps the last one's. */
+    /**
+     * One process's next word. If that names no file, it keeps the last one's file and the start of
+     * its lag, of which a leader that has restarted knows nothing ({@code ArchiveEndTest}).
+     */
     Heard then(ArchiveEnd next) {
-      String key = next.lastKey != null || ends.isEmpty() ? next.lastKey : ends.getLast().lastKey;
-      return new Heard(List.of(new ArchiveEnd(next.cluster, key, next.lagMs, next.timeMs)));
+      if (next.lastKey != null || ends.isEmpty()) {
+        return new Heard(List.of(next));
+      }
+      ArchiveEnd last = ends.getLast();
+      long lagMs =
+          last.lagMs == 0
+              ? next.lagMs
+              : Math.max(next.lagMs, last.lagMs + next.timeMs - last.timeMs);
+      return new Heard(List.of(new ArchiveEnd(next.cluster, last.lastKey, lagMs, next.timeMs)));
     }
   }
 
