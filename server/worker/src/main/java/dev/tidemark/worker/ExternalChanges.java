@@ -78,7 +78,7 @@ final class ExternalChanges {
     Change change = request.change();
     long digest = Sha256.first64Bits(Cbor.write(change));
     var write = new Call.Write(request.key(), digest, request.token(), request.source());
-    var admit = new Call.Admit(request.collection(), write, 0);
+    var admit = new Call.Admit(request.collection(), write, 0, !(change instanceof Change.Seal));
     Call.Admitted admitted = catalog.call(admit);
     if (admitted.saved() != null) {
       return admitted.saved();

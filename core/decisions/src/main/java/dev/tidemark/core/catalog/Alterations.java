@@ -36,10 +36,16 @@ public final class Alterations {
     return sealed;
   }
 
-  /** The ids of the segments that a seal alters. */
-  public static List<Long> namedBy(Change.Seal seal) {
-    return Stream.concat(seal.remove().stream(), seal.reindex().stream().map(Reindex::segment))
-        .toList();
+  /** The ids of the older segments that a pipeline's change names. */
+  public static List<Long> namedBy(Change change) {
+    return switch (change) {
+      case Change.Seal seal ->
+          Stream.concat(seal.remove().stream(), seal.reindex().stream().map(Reindex::segment))
+              .toList();
+      case Change.Compact compact -> compact.inputs().stream().map(Change.Input::segment).toList();
+      case Change.Swap swap -> List.of(swap.segment());
+      case Change.Withdraw _, Change.Fold _, Change.Flush _ -> List.of();
+    };
   }
 
   /** The same of all the waiting seals. */
@@ -50,14 +56,26 @@ public final class Alterations {
         .collect(Collectors.toSet());
   }
 
-  /** The same seal, for segments that have other ids. */
-  public static Change.Seal renamed(Change.Seal seal, UnaryOperator<Long> id) {
-    return new Change.Seal(
-        seal.segments(),
-        seal.remove().stream().map(id).toList(),
-        seal.reindex().stream()
-            .map(it -> new Reindex(id.apply(it.segment()), it.add(), it.remove()))
-            .toList());
+  /** The same change, for segments that have other ids. */
+  public static Change renamed(Change change, UnaryOperator<Long> id) {
+    return switch (change) {
+      case Change.Seal seal ->
+          new Change.Seal(
+              seal.segments(),
+              seal.remove().stream().map(id).toList(),
+              seal.reindex().stream()
+                  .map(it -> new Reindex(id.apply(it.segment()), it.add(), it.remove()))
+                  .toList());
+      case Change.Compact compact ->
+          new Change.Compact(
+              compact.inputs().stream()
+                  .map(it -> new Change.Input(id.apply(it.segment()), it.shards()))
+                  .toList(),
+              compact.outputs(),
+              compact.gather());
+      case Change.Swap swap -> new Change.Swap(id.apply(swap.segment()), swap.index());
+      case Change.Withdraw _, Change.Fold _, Change.Flush _ -> change;
+    };
   }
 
   /** Why the seal cannot be saved now, if it cannot. */
@@ -66,9 +84,17 @@ public final class Alterations {
       return Optional.of(ChangeRules.BEING_REPLACED);
     }
     Set<Long> taken = ChangeRules.taken(state).keySet();
+    Set<Long> swapped =
+        state.waiting().stream()
+            .filter(Waiting.Swap.class::isInstance)
+            .map(it -> ((Waiting.Swap) it).segment())
+            .collect(Collectors.toSet());
     for (long id : namedBy(seal)) {
       if (sealed.piece(id).isEmpty() || taken.contains(id)) {
         return Optional.of("segment " + id + " is gone, or is part of a compaction that waits");
+      }
+      if (swapped.contains(id)) {
+        return Optional.of("segment " + id + " waits for a swap");
       }
     }
     for (Reindex reindex : seal.reindex()) {
@@ -78,17 +104,8 @@ public final class Alterations {
           return Optional.of("segment " + reindex.segment() + " has no index " + name);
         }
       }
-      if (state.waiting().stream().anyMatch(change -> swapsAnIndexOf(change, reindex))) {
-        return Optional.of("that index of segment " + reindex.segment() + " waits for a swap");
-      }
     }
     return Optional.empty();
-  }
-
-  private static boolean swapsAnIndexOf(Waiting change, Reindex reindex) {
-    return change instanceof Waiting.Swap swap
-        && swap.segment() == reindex.segment()
-        && reindex.names().contains(swap.index().field());
   }
 
   /** Those of a seal that has no obstacle. */

@@ -5,6 +5,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
@@ -348,6 +349,11 @@ public final class Catalog {
 
   private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
     long change = edit.save(saved.change(), saved.external());
+    if (level >= FeatureLevels.SECOND
+        && saved.change() instanceof Change.Seal
+        && get(saved.collection()).spec().opaque()) {
+      edit.markMoved(saved.sources().keySet());
+    }
     edit.reach(saved.sources());
     receipts.charge(saved.collection(), saved.keys().size());
     saved.keys().forEach(key -> receipts.put(new Receipt(key, saved.digest(), change)));

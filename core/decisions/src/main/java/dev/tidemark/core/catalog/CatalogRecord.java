@@ -224,6 +224,13 @@ public sealed interface CatalogRecord {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutEntries)
       implements OfChangesSinceFork {}
 
+  /**
+   * Gives an opaque copy that follows the positions of its collection, but for those of its own
+   * sources. It needs feature level 2.
+   */
+  record FollowedPositions(String collection, Map<String, Long> sources)
+      implements OfChangesSinceFork {}
+
   /** Takes off a draft's rows all that was laid on them. */
   record Lifted(String collection) implements OfChangesSinceFork {}
 

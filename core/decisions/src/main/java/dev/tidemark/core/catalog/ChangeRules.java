@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
@@ -36,7 +37,6 @@ public final class ChangeRules {
   }
 
   private static void check(Catalog catalog, CollectionState state, Change change, long floor) {
-    Waiting.Seal opening = state.opening();
     if (change instanceof Change.Swap swap
         && !state.spec().opaque()
         && state.mendable(swap.segment()).isPresent()) {
@@ -53,18 +53,35 @@ public final class ChangeRules {
       change.objects().forEach(object -> checkFile(catalog, state.spec(), object, floor));
       return; // It folds a draft's changes since the fork, which no node loads.
     }
-    boolean amends = OpaqueCompaction.sealAmendedBy(state, change).isPresent();
-    if (opening != null
-        && !(change instanceof Change.Seal || change instanceof Change.Flush)
-        && !(change instanceof Change.Withdraw)
-        && !amends) {
-      throw conflict(BEING_REPLACED);
-    }
+    requireNoSwitch(state, change);
     List<StoredObject> objects = change.objects();
     objects.forEach(object -> checkFile(catalog, state.spec(), object, floor));
     if (hasRepeats(objects)) {
       throw bad("the change names an object twice");
     }
+    checkSegments(state, change);
+    if (change instanceof Change.Withdraw(long seal)) {
+      checkPositions(catalog, state, Withdrawal.of(state, seal).orElseThrow());
+    }
+  }
+
+  private static void requireNoSwitch(CollectionState state, Change change) {
+    if (state.opening() != null
+        && !(change instanceof Change.Seal || change instanceof Change.Flush)
+        && !(change instanceof Change.Withdraw)
+        && OpaqueCompaction.sealAmendedBy(state, change).isEmpty()) {
+      throw conflict(BEING_REPLACED);
+    }
+  }
+
+  /** The rules but those of a change's files, for a draft that shares these with its collection. */
+  public static void checkShared(CollectionState draft, Change change) {
+    requireNoSwitch(draft, change);
+    checkSegments(draft, change);
+  }
+
+  private static void checkSegments(CollectionState state, Change change) {
+    boolean amends = OpaqueCompaction.sealAmendedBy(state, change).isPresent();
     switch (change) {
       case Change.Seal seal -> {
         if (seal.alters()) {
@@ -78,6 +95,11 @@ public final class ChangeRules {
       case Change.Compact compact when isOfSummary(compact) -> checkSummary(state, compact);
       case Change.Compact compact when amends -> {
         requireUnaltered(state, compact.inputs().stream().map(Change.Input::segment));
+        if (new OpaqueCompaction(state, compact.inputs())
+            .mixesAWaitingSealInto(compact.outputs())) {
+          throw conflict(
+              "some inputs are of a seal that has not been served yet, and others are not of that seal");
+        }
         checkOutputs(state, compact);
       }
       case Change.Compact compact -> checkCompact(state, compact);
@@ -110,6 +132,35 @@ public final class ChangeRules {
                   state.draft() != null
                       ? "make the draft again"
                       : "submit a compaction in place of the bad segment"));
+    }
+  }
+
+  /** A seal is withdrawn only if the positions can go back with its rows. */
+  private static void checkPositions(
+      Catalog catalog, CollectionState state, Withdrawal withdrawal) {
+    String orReplace = "submit a compaction in place of the bad segment, which keeps the position";
+    long seal = withdrawal.number();
+    Optional<Long> later = withdrawal.passedBy(state);
+    if (later.isPresent()) {
+      throw conflict(
+          "withdraw seal %d first, since it has a later position of seal %d's source; or %s"
+              .formatted(later.get(), seal, orReplace));
+    }
+    CollectionState owner = catalog.get(DraftName.owner(state.spec().name()));
+    if (withdrawal.isCollectionsIn(state)
+        && !(state.sources().isEmpty() && owner.sources().isEmpty())) {
+      throw conflict(
+          "seal %d came from %s, and may have moved a position there; withdraw it there, and make the draft again if it stays blocked"
+              .formatted(seal, owner.spec().name()));
+    }
+    // Nothing but a withdrawal gets rid of an index that a seal gives to an older segment.
+    Waiting.Seal from = withdrawal.from();
+    if (from.moved() == null
+        && !state.sources().isEmpty()
+        && from.alterations().stream().allMatch(it -> it.objects().isEmpty())) {
+      throw conflict(
+          "seal %d was saved before the upgrade was finalized, so the position before it is not known; %s"
+              .formatted(seal, orReplace));
     }
   }
 

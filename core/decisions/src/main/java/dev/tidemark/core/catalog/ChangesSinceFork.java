@@ -325,8 +325,15 @@ public record ChangesSinceFork(
   }
 
   ChangesSinceFork owning(Set<String> sources) {
-    List<String> all =
-        Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
+    return withOwnSources(
+        Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList());
+  }
+
+  ChangesSinceFork disowning(List<String> sources) {
+    return withOwnSources(ownSources.stream().filter(it -> !sources.contains(it)).toList());
+  }
+
+  private ChangesSinceFork withOwnSources(List<String> all) {
     return new ChangesSinceFork(
         start,
         source,

@@ -11,11 +11,13 @@ import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,13 +125,11 @@ final class CollectionEdit {
     switch (change) {
       case Change.Seal seal -> {
         List<Segment> segments = admit(seal.segments(), Segment.Origin.SEAL);
-        waiting.add(new Waiting.Seal(number, segments, null, null, Alterations.of(before, seal)));
+        waiting.add(
+            new Waiting.Seal(number, segments, null, null, Alterations.of(before, seal), null));
         sealed();
       }
-      case Change.Withdraw(long seal) -> {
-        Withdrawal withdrawal = Withdrawal.of(before, seal).orElseThrow();
-        waiting.set(waiting.indexOf(withdrawal.from()), withdrawal.rest());
-      }
+      case Change.Withdraw(long seal) -> withdraw(Withdrawal.of(before, seal).orElseThrow());
       case Change.Compact compact -> {
         var origin = compact.gather() ? Segment.Origin.GATHER : Segment.Origin.COMPACT;
         waiting.add(
@@ -145,6 +145,22 @@ final class CollectionEdit {
       case Change.Flush flush -> flush(flush);
     }
     return number;
+  }
+
+  private void withdraw(Withdrawal withdrawal) {
+    Waiting.Seal rest = withdrawal.rest();
+    MovedPositions moved = rest.moved();
+    if (moved != null) {
+      sources = moved.undo(sources);
+      before.sinceFork().ifPresent(_ -> sinceFork().disown(moved.madeOwn()));
+      rest = rest.with(MovedPositions.of(before, Set.of()));
+    }
+    waiting.set(waiting.indexOf(withdrawal.from()), rest);
+  }
+
+  /** Notes which sources the seal that has just been saved moves. */
+  void markMoved(Set<String> moved) {
+    waiting.add(((Waiting.Seal) waiting.removeLast()).with(MovedPositions.of(before, moved)));
   }
 
   /** Returns the write's number. */
@@ -223,7 +239,7 @@ final class CollectionEdit {
     }
   }
 
-  /** Gives a waiting seal another index in place of one that is lost. */
+  /** Gives a waiting seal another index: in place of a lost one, or as an opaque draft's swap. */
   private void mend(Change.Swap swap) {
     waiting.replaceAll(
         change ->
@@ -401,6 +417,13 @@ final class CollectionEdit {
     sources = Sources.advance(sources, reached);
   }
 
+  /** Gives a draft these positions, but for those of its {@code own} sources. */
+  void followPositions(Map<String, Long> positions, List<String> own) {
+    var all = new TreeMap<>(positions);
+    own.forEach(source -> all.compute(source, (_, _) -> sources.get(source)));
+    sources = Collections.unmodifiableMap(all);
+  }
+
   /** Saves the positions that came with a change of its own. */
   void reach(Map<String, Long> positions) {
     advance(positions);
@@ -522,7 +545,7 @@ final class CollectionEdit {
     var entered = Set.copyOf(step.changes());
     if (!waiting.isEmpty()
         && waiting.getFirst()
-            instanceof Waiting.Seal(long number, var _, Transfer edition, var _, var _)
+            instanceof Waiting.Seal(long number, var _, Transfer edition, var _, var _, var _)
         && edition != null
         && entered.contains(number)) {
       placement = placement.scaled(spec.shards(), edition.spec().shards());

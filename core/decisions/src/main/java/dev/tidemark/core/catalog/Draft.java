@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Field;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.StoredObject;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -78,12 +80,25 @@ public record Draft(
         && collection.counters().seal() <= sinceFork.start().through();
   }
 
-  /** Whether it still notes the collection's writes. */
+  /**
+   * Whether it still notes the collection's writes. An opaque one stops at the first change that it
+   * misses, or its positions would pass a batch that it lacks ({@code OpaqueHistoryTest}).
+   */
   public boolean takesWritesOf(CollectionState collection) {
     return !overrun
         && (sinceFork == null
             ? follows
-            : sinceFork.isOf(collection) && (follows || sinceFork.missed() == null));
+            : sinceFork.isOf(collection)
+                && (sinceFork.missed() == null || (follows && !collection.spec().opaque())));
+  }
+
+  /**
+   * Whether any of these objects is a draft's own, and not one that its collection shares with it.
+   */
+  public static boolean uploadedFor(CollectionState draft, List<StoredObject> objects) {
+    return objects.stream()
+        .flatMap(object -> FileName.parse(object.file()).stream())
+        .anyMatch(name -> name.collectionId() == draft.spec().id());
   }
 
   /** Why publishing it would lose something that its collection has acknowledged, if it would. */

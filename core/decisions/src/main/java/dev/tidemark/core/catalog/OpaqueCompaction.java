@@ -85,6 +85,19 @@ public final class OpaqueCompaction {
     return outputs.stream().map(Content::shards).distinct().flatMap(this::inTheWay).findFirst();
   }
 
+  /**
+   * Whether an output would join rows of a seal that a copy can still withdraw with other rows. The
+   * withdrawal would then take served rows with it ({@code OpaqueHistoryTest}).
+   */
+  public boolean mixesAWaitingSealInto(List<Content> outputs) {
+    List<Long> waiting =
+        seal.map(Waiting.Seal::transfer).map(Transfer::withdrawable).orElse(List.of());
+    return outputs.stream()
+        .flatMap(output -> Stream.ofNullable(runs.get(output.shards())))
+        .filter(run -> run.getMin() < run.getMax())
+        .anyMatch(run -> waiting.stream().anyMatch(it -> run.getMin() <= it && it <= run.getMax()));
+  }
+
   private Stream<Segment> inTheWay(ShardSet shard) {
     LongSummaryStatistics run = runOf(shard);
     long number = numberFor(shard);

@@ -73,13 +73,20 @@ final class Renaming {
 
   private Waiting of(Waiting change) {
     return switch (change) {
-      case Waiting.Seal(long number, var segments, var transfer, var followed, var alterations) ->
+      case Waiting.Seal(
+              long number,
+              var segments,
+              var transfer,
+              var followed,
+              var alterations,
+              var moved) ->
           new Waiting.Seal(
               number,
               each(segments, this::of),
               transfer == null ? null : of(transfer),
               followed,
-              each(alterations, this::of));
+              each(alterations, this::of),
+              moved);
       case Waiting.Compaction(long number, var inputs, var outputs, var external, long flushes) ->
           new Waiting.Compaction(number, inputs, each(outputs, this::of), external, flushes);
       case Waiting.Swap(long number, long segment, var shards, var index) ->

@@ -45,6 +45,8 @@ sealed class SinceForkEdit permits Upgrader.OlderDraftEdit {
     switch (record) {
       case CatalogRecord.Followed followed -> followSeal(collection, followed, age);
       case CatalogRecord.FollowedTail followed -> followTail(collection, followed, age);
+      case CatalogRecord.FollowedPositions followed ->
+          edit.followPositions(followed.sources(), sinceFork().ownSources());
       case CatalogRecord.Carried carried -> carry(carried, age);
       case CatalogRecord.Lifted _ -> lift();
       case CatalogRecord.Refiltered _ -> edit.refilter();
@@ -126,6 +128,11 @@ sealed class SinceForkEdit permits Upgrader.OlderDraftEdit {
 
   void markFollowed(Set<String> sources) {
     edit.markFollowed(Followed.moving(sources, before.sources()));
+  }
+
+  /** The collection's positions of these sources count again. */
+  void disown(List<String> sources) {
+    set(sinceFork().disowning(sources));
   }
 
   private void unfollow(long from) {
@@ -275,8 +282,8 @@ sealed class SinceForkEdit permits Upgrader.OlderDraftEdit {
   }
 
   /**
-   * The draft has got a change of its own. An opaque compaction or swap has seen whatever lies on
-   * top, and may have replaced it, so that can no longer be lifted off.
+   * The draft has got a change of its own. The planner has lifted off what lay on top. Earlier
+   * releases left that beneath an opaque compaction or swap, where it then stays.
    */
   void changed() {
     edit.set(edit.draft().afterChange());

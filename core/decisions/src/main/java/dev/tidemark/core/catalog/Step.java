@@ -26,7 +26,7 @@ public record Step(Version version, List<Long> changes) {
     long flushed = base.tail().flushed();
     for (Waiting change : changes) {
       switch (change) {
-        case Waiting.Seal(long seal, var _, Transfer edition, var _, var _)
+        case Waiting.Seal(long seal, var _, Transfer edition, var _, var _, var _)
             when edition != null -> {
           through = seal;
           flushed = seal;

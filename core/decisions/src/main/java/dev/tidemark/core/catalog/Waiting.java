@@ -27,13 +27,16 @@ public sealed interface Waiting {
    * @param transfer null if its segments were built for it
    * @param followed null unless it is only of its collection's writes, in a draft that {@link
    *     Draft#mirrors}
+   * @param moved null unless it is an opaque collection's, and was saved at feature level 2 or
+   *     later
    */
   record Seal(
       long number,
       List<Segment> segments,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer transfer,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Followed followed,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Alteration> alterations)
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Alteration> alterations,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MovedPositions moved)
       implements Waiting {
     public Seal {
       alterations = Objects.requireNonNullElse(alterations, List.of()); // Formats 1 to 4 have none.
@@ -44,7 +47,7 @@ public sealed interface Waiting {
         List<Segment> segments,
         @Nullable Transfer transfer,
         @Nullable Followed followed) {
-      this(number, segments, transfer, followed, List.of());
+      this(number, segments, transfer, followed, List.of(), null);
     }
 
     public Seal(long number, List<Segment> segments, @Nullable Transfer transfer) {
@@ -69,7 +72,11 @@ public sealed interface Waiting {
     }
 
     Seal with(Followed mark) {
-      return new Seal(number, segments, transfer, mark, alterations);
+      return new Seal(number, segments, transfer, mark, alterations, moved);
+    }
+
+    Seal with(MovedPositions positions) {
+      return new Seal(number, segments, transfer, followed, alterations, positions);
     }
 
     /** An opaque collection's seal, once its writer has taken back or replaced some of it. */
@@ -85,7 +92,7 @@ public sealed interface Waiting {
                   transfer.placedShards(),
                   transfer.after(),
                   transfer.withdrawable());
-      return new Seal(number, others, from, followed, left);
+      return new Seal(number, others, from, followed, left, moved);
     }
 
     public boolean isFollowed() {

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +61,31 @@ public record Withdrawal(Waiting.Seal from, long number) {
         .filter(later -> later.alterations().stream().anyMatch(it -> undone.contains(it.segment())))
         .map(Waiting::number)
         .findFirst();
+  }
+
+  /**
+   * The newest seal that has moved one of this one's sources further. No position would say that
+   * its batch is saved while this one's is not.
+   */
+  public Optional<Long> passedBy(CollectionState state) {
+    return state.waiting().reversed().stream()
+        .filter(later -> later.number() > from.number())
+        .filter(later -> !Collections.disjoint(sourcesOf(later), sourcesOf(from)))
+        .map(Waiting::number)
+        .findFirst();
+  }
+
+  private static List<String> sourcesOf(Waiting change) {
+    return change instanceof Waiting.Seal seal && seal.moved() != null
+        ? seal.moved().sources()
+        : List.of();
+  }
+
+  /** Whether a draft may have got the seal from its collection. */
+  boolean isCollectionsIn(CollectionState state) {
+    Draft draft = state.draft();
+    return draft != null
+        && (objects().isEmpty() ? draft.mirrors() : !Draft.uploadedFor(state, objects()));
   }
 
   private static Set<Long> segmentsOf(Waiting.Seal seal) {

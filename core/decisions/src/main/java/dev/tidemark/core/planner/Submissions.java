@@ -81,12 +81,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
       refuse(runtime, PushBack.waiting(runtime));
     }
     superseded.forEach(runtime.losses()::discard);
-    if (call.change() instanceof Change.Seal seal) {
-      saved = saved.with(carryOver.sealing(runtime, seal));
-    } else if (call.change() instanceof Change.Withdraw(long seal)) {
-      carryOver.withdrawing(runtime, seal);
-    }
-    runtime.save(saved);
+    runtime.save(saved.with(carryOver.changing(runtime, call.change())));
     carryOver.saved(runtime, state, call, saved.sources());
     runtime.saved(call.change());
     if (!call.writes().isEmpty()) {
@@ -106,8 +101,12 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
         CallRules.earlier(planner.catalog(), runtime.state().spec(), call.write());
     if (earlier.isEmpty()) {
       requireMatchedInEdition(runtime.state(), call.write());
-      HeldWrites.requireNoStalledSwitch(runtime);
-      PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
+      // A bad file stops the writes. It must not stop the change that removes it
+      // (OpaqueHistoryTest).
+      if (!call.replaces()) {
+        HeldWrites.requireNoStalledSwitch(runtime);
+        PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
+      }
       if (!call.write().findsRows()) {
         runtime.gate().admitAgain(call.write().key());
       }

@@ -457,8 +457,15 @@ public sealed interface Call<R> {
    * be, for its token or because writers are being pushed back.
    *
    * @param bytes the length of its body, or 0 for a pipeline's change
+   * @param replaces whether it is a pipeline's compaction, swap or withdrawal, which is not pushed
+   *     back with the writes
    */
-  record Admit(String collection, Write write, long bytes) implements Call<Admitted> {
+  record Admit(String collection, Write write, long bytes, boolean replaces)
+      implements Call<Admitted> {
+    public Admit(String collection, Write write, long bytes) {
+      this(collection, write, bytes, false);
+    }
+
     @Override
     public Class<Admitted> replyType() {
       return Admitted.class;

@@ -36,6 +36,9 @@ final class FakeNode {
   /** Slices of this version and later ones stay loading. */
   long loadsBefore = Long.MAX_VALUE;
 
+  /** The collections of which it opens no view that current lacks. */
+  final Set<String> neverOpensNextOf = new HashSet<>();
+
   /** The objects that it finds missing from the store. Only staged ones count. */
   final Set<StoredObject> lost = new HashSet<>();
 
@@ -128,8 +131,8 @@ final class FakeNode {
         reported.add(
             new ReplicaReport(
                 name,
-                held.slices().stream().filter(slice -> slice.viewVersion() < loadsBefore).toList(),
-                held.slices().stream().filter(slice -> slice.viewVersion() >= loadsBefore).toList(),
+                held.slices().stream().filter(slice -> isOpen(held, slice)).toList(),
+                held.slices().stream().filter(slice -> !isOpen(held, slice)).toList(),
                 closeBehind,
                 held.staged().stream()
                     .filter(it -> stages && Collections.disjoint(it.objects(), lost))
@@ -150,6 +153,12 @@ final class FakeNode {
     changed.clear();
     return new FromPeer.Report(
         session, reports++, applied, Memory.NONE, reported, emptied, 0, heat, warming, false);
+  }
+
+  private boolean isOpen(Assignment held, SliceId slice) {
+    return slice.viewVersion() < loadsBefore
+        && (slice.viewVersion() <= held.current().number()
+            || !neverOpensNextOf.contains(held.collection()));
   }
 
   private List<ReplicaReport.Trouble> troubles(Assignment held) {

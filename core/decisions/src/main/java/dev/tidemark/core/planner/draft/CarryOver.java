@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.draft;
 
-import dev.tidemark.core.catalog.Alterations;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.CollectionState;
@@ -19,14 +18,11 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
-import dev.tidemark.model.Piece;
 import dev.tidemark.model.TidemarkException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -83,31 +79,18 @@ public final class CarryOver {
   }
 
   /**
-   * As {@link #writing}, and gives the seal with the ids that the segments it names then have. One
-   * that names a carried segment cannot go beneath that, and stays on top as a compaction does.
+   * To be called before a change is saved. All that changes a draft's rows goes beneath what it
+   * carries, as in {@link #writing}. Gives the change with the ids that its segments then have.
    */
-  public Change.Seal sealing(CollectionRuntime runtime, Change.Seal seal) {
-    List<Long> own =
-        runtime.state().sinceFork().map(ChangesSinceFork::overlay).stream()
-            .flatMap(overlay -> overlay.beneath().pieces().stream())
-            .map(Piece::id)
-            .toList();
-    if (!own.containsAll(Alterations.namedBy(seal))) {
-      return seal;
+  public Change changing(CollectionRuntime runtime, Change change) {
+    CollectionState state = runtime.state();
+    if (state.draft() == null || !(change instanceof Change.Seal || state.spec().opaque())) {
+      return change;
     }
     writing(runtime);
-    Waiting.Seal lifted = runtime.state().opening();
-    return Alterations.renamed(
-        seal, id -> Objects.requireNonNull(lifted).segments().get(own.indexOf(id)).id());
-  }
-
-  /** As {@link #writing}, unless the seal that is to be withdrawn is a carried one. */
-  public void withdrawing(CollectionRuntime runtime, long seal) {
-    Optional<ChangesSinceFork.Overlay> overlay =
-        runtime.state().sinceFork().map(ChangesSinceFork::overlay);
-    if (overlay.filter(it -> seal <= it.beneath().through()).isPresent()) {
-      writing(runtime);
-    }
+    return OwnSegments.beneathCarried(state)
+        .map(own -> own.renamed(change, runtime.state()))
+        .orElse(change);
   }
 
   /**
@@ -122,6 +105,7 @@ public final class CarryOver {
     if (call.change() instanceof Change.Seal) {
       checkingWrite(runtime);
     }
+    OwnSegments.beneathCarried(runtime.state()).ifPresent(own -> own.requireAllOf(call.change()));
   }
 
   /**
@@ -185,13 +169,18 @@ public final class CarryOver {
     if (!onlyAdds && !source.opaque()) {
       return; // It changes no row, as the cluster has checked even of a pipeline's.
     }
+    if (call.change() instanceof Change.Withdraw
+        && before.draft() != null
+        && takesWrites(collection)) {
+      new OpaqueMirror(planner, collection).followPositionsOf(collectionOf(collection));
+    }
     long change = collection.state().counters().change();
     for (String name : planner.catalog().draftsOf(collection.name())) {
       CollectionRuntime draft = runtimes.get(name);
       if (!takesWrites(draft)) {
         continue;
       } else if (!onlyAdds) {
-        replace(draft, before, call.change(), change);
+        new OpaqueMirror(planner, draft).take(before, call.change(), collection.state());
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
       } else {
@@ -220,33 +209,6 @@ public final class CarryOver {
     }
     draft.replicas().record(writes);
     behind.add(draft);
-  }
-
-  /**
-   * Gives an opaque draft a pipeline's change that names older segments. Only a copy that follows
-   * has the collection's files in their order.
-   */
-  private void replace(
-      CollectionRuntime draft, CollectionState collection, Change change, long number) {
-    CollectionState state = draft.state();
-    Optional<Change> own =
-        Objects.requireNonNull(state.draft()).mirrors()
-            ? new Replacements(collection, state).inDraft(change)
-            : Optional.empty();
-    if (own.isPresent()) {
-      Boolean external = change instanceof Change.Compact ? true : null;
-      draft.save(
-          new CatalogRecord.Saved(
-              draft.name(), own.get(), List.of(), 0, List.of(), Map.of(), external));
-    } else {
-      String kind =
-          switch (change) {
-            case Change.Seal _ -> "seal that removes or reindexes";
-            case Change.Withdraw _ -> "withdrawal";
-            default -> "compaction or swap";
-          };
-      miss(draft, "a pipeline's %s, change %d".formatted(kind, number));
-    }
   }
 
   /** Carries over what is due. */
@@ -279,6 +241,9 @@ public final class CarryOver {
       publishing.put(draft, its);
     }
     its.askedAt = planner.now();
+    if (discards && draft.state().spec().opaque()) {
+      new OpaqueMirror(planner, draft).requireTruePositions(collectionOf(draft));
+    }
     Conversions conversions = draft.jobs().conversions();
     Waiting.Seal oldest = conversions.oldest().orElse(null);
     if (discards && oldest != null && oldest.isFollowed() && conversions.failsForGood()) {
@@ -321,12 +286,15 @@ public final class CarryOver {
 
   /**
    * A publish has been refused for good, or its caller has gone. It leaves the draft with its own
-   * definition, and not blocked by a write that it need not have.
+   * definition, and not blocked by a write that it need not have. An opaque one gets back just its
+   * own segments, which its pipeline may list and compact.
    */
   void refused(CollectionRuntime draft) {
     publishing.remove(draft);
     boolean follows = Objects.requireNonNull(draft.state().draft()).follows();
-    if (hasDefinitionsOnTop(draft) || (!follows && draft.jobs().conversions().isStuckAtAWrite())) {
+    boolean inTheWay =
+        draft.state().spec().opaque() || draft.jobs().conversions().isStuckAtAWrite();
+    if (hasDefinitionsOnTop(draft) || (!follows && inTheWay)) {
       lift(draft);
     }
   }
@@ -349,10 +317,11 @@ public final class CarryOver {
     }
     if ((sinceFork.isBehind() && !discards) || tombstones) {
       boolean early = its == null && draft.changed() && runtime.replicas().untouchedMs() < QUIET_MS;
-      // Once lifted, the draft would lack what a seal removes, and could not withdraw that whole.
-      boolean altering = !Alterations.waitingIn(state).isEmpty();
+      // Once lifted, an opaque draft would lack what its waiting changes replace. It could then
+      // neither withdraw one whole, nor have the inputs of one that its engine refuses.
+      boolean unloaded = state.spec().opaque() && !state.waiting().isEmpty();
       if (overlay == null
-          && (early || altering || runtime.jobs().conversions().oldest().isPresent())) {
+          && (early || unloaded || runtime.jobs().conversions().oldest().isPresent())) {
         return false;
       }
       if (!tombstones && gathers(runtime)) {

@@ -48,6 +48,14 @@ public final class Checkpoints {
           ErrorCode.CONFLICT,
           "a collection keeps at most " + MAX_NAMED + " named checkpoints; delete one first");
     }
+    for (Waiting change : unloadedReplacements(runtime)) {
+      if (runtime.losses().hasBadFile(change)) {
+        throw new TidemarkException(
+            ErrorCode.CONFLICT,
+            "the checkpoint could never be served, since change %d has a bad file; submit another change in its place first"
+                .formatted(change.number()));
+      }
+    }
     long lack = lack(state, name);
     if (lack > 0 && lack <= state.tail().all().heapBytes()) {
       runtime.jobs().flushes().want();
@@ -110,17 +118,50 @@ public final class Checkpoints {
         planner.catalog().uploadEpoch()
             + Math.ceilDiv(AUTOMATIC_MS, planner.settings().epochMs())
             + 1;
-    String name = "before-" + change;
-    while (runtime.state().checkpoint(name).isPresent()) {
-      name += "-"; // The user has taken the name.
-    }
+    String name = unusedName(runtime.state(), "before-" + change);
     requireRoomForAutomatic(runtime.state(), name, target);
-    runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), name, expiresAt));
-    ledger.book(runtime.state());
+    keepReplaced(runtime, name, expiresAt);
     runtime.replicas().record(record);
     runtime.replicas().wake();
     spill();
     return change;
+  }
+
+  private static String unusedName(CollectionState state, String wanted) {
+    String name = wanted;
+    while (state.checkpoint(name).isPresent()) {
+      name += "-"; // The user has taken the name.
+    }
+    return name;
+  }
+
+  /**
+   * A checkpoint has a pipeline's outputs in place of their inputs, and with a bad one could never
+   * be served ({@code OpaqueHistoryTest}). So those that are known to be bad are left out. If
+   * others have yet to be loaded, a second checkpoint keeps their inputs.
+   */
+  private void keepReplaced(CollectionRuntime runtime, String name, long expiresAt) {
+    unloadedReplacements(runtime).stream()
+        .filter(runtime.losses()::hasBadFile)
+        .toList()
+        .forEach(runtime.losses()::discard);
+    runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), name, expiresAt));
+    List<Waiting> unloaded = unloadedReplacements(runtime);
+    if (!unloaded.isEmpty()) {
+      unloaded.forEach(runtime.losses()::discard);
+      String second = unusedName(runtime.state(), name + "-inputs");
+      runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), second, expiresAt));
+    }
+    ledger.book(runtime.state());
+  }
+
+  /** The compactions and swaps with files that an own engine has yet to accept. */
+  private static List<Waiting> unloadedReplacements(CollectionRuntime runtime) {
+    CollectionState state = runtime.state();
+    return state.waiting().stream()
+        .filter(
+            it -> state.spec().opaque() && !(it instanceof Waiting.Seal) && !it.objects().isEmpty())
+        .toList();
   }
 
   /**

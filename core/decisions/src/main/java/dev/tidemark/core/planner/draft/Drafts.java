@@ -248,7 +248,7 @@ public final class Drafts {
 
   /** Refuses to put a draft in service that lacks memory, and is not about to need less. */
   static void requireRoom(CollectionRuntime collection, CollectionRuntime draft) {
-    Shortage lack = draft.unloaded().lack();
+    Shortage lack = draft.unloaded().lackForAll();
     collection.writes().renewDemandOfSwitch();
     if (lack != null && !draft.unloaded().isShrinking()) {
       collection.writes().demandRoomFor(draft.replicas(), draft.footprint());
@@ -256,6 +256,17 @@ public final class Drafts {
           ErrorCode.NO_ROOM,
           "node %s lacks %d bytes for the draft, which takes only spare memory; compactions and moves are making what room they can. If this lasts, add a node, or give it a larger budget"
               .formatted(lack.node().id(), lack.bytes()));
+    }
+  }
+
+  /** Refuses to put an opaque draft in service that has a file which no waiting will load. */
+  static void requireNoBadFile(CollectionRuntime draft, String subject, String remedy) {
+    if (draft.state().spec().opaque()
+        && draft.state().waiting().stream().anyMatch(draft.losses()::hasBadFile)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "%s has a file that the engine %s refuses or the store has lost; %s"
+              .formatted(subject, draft.state().spec().engine(), remedy));
     }
   }
 

@@ -38,12 +38,20 @@ public final class HeldWrites {
         switch (call) {
           case Call.Append append -> append.edition() == edition;
           case Call.Submit submit ->
-              submit.change() instanceof Change.Seal && submit.edition() == edition;
+              submit.edition() == edition
+                  && (submit.change() instanceof Change.Seal || delaysPublish(collection, submit));
           default -> false;
         };
     return writes
         && holds(collection)
         && held.computeIfAbsent(collection, _ -> new ArrayList<>()).add(resume);
+  }
+
+  /** A copy that follows must load its collection's compactions and swaps too. */
+  private boolean delaysPublish(CollectionRuntime collection, Call.Submit submit) {
+    return collection.state().spec().opaque()
+        && !submit.change().objects().isEmpty()
+        && publishHolds.test(collection.name());
   }
 
   /** Refuses a write behind a switch that has been too long in coming. */

@@ -11,6 +11,7 @@ import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Wait;
@@ -42,7 +43,8 @@ final class Publishes {
   /**
    * The longest that a publish holds writes back, and how far behind its draft may be to try, are
    * three times what the last job took, within these. A job for patches reads the rows of their
-   * shards, so a large collection would never be published within a fixed second.
+   * shards, so a large collection would never be published within a fixed second. An opaque draft
+   * waits for loads, and gets the most.
    */
   private static final long MIN_HOLD_MS = 1_000;
 
@@ -115,6 +117,10 @@ final class Publishes {
     tails.count(checks.collection(), true);
     boolean prepared = carryOver.prepare(draft, checks.call().discardChanges());
     checks.checkAtOnce(); // The collection's definition may only now have been found to conflict.
+    Drafts.requireNoBadFile(
+        draft,
+        "the draft",
+        "its status, or its collection's, says which change to withdraw or replace");
     Waiting.Seal oldest = conversions.oldest().orElse(null);
     if (prepared && Drafts.isServed(draft)) {
       checks.checkRights();
@@ -123,9 +129,16 @@ final class Publishes {
         checks.checkShare();
       }
       long jobMs = conversions.lastJobMs();
-      long holdMs = Math.clamp(3 * jobMs, MIN_HOLD_MS, MAX_HOLD_MS);
+      Waiting unloaded = oldestToLoad(draft);
+      long holdMs =
+          draft.state().spec().opaque()
+              ? MAX_HOLD_MS
+              : Math.clamp(3 * jobMs, MIN_HOLD_MS, MAX_HOLD_MS);
       boolean heldInVain = waiting.holds && late;
-      if (oldest == null && !feed.lags(draft) && (heldInVain || !awaitsCounts(checks, holdMs))) {
+      if (oldest == null
+          && unloaded == null
+          && !feed.lags(draft)
+          && (heldInVain || !awaitsCounts(checks, holdMs))) {
         checks.checkShare();
         return true;
       }
@@ -133,6 +146,7 @@ final class Publishes {
       if (!waiting.holds
           && now >= waiting.holdAt
           && conversions.failure().isEmpty()
+          && (unloaded == null || draft.replicas().waitedMs(unloaded) < holdMs)
           && (oldest == null || Math.max(jobMs, draft.replicas().waitedMs(oldest)) < holdMs)) {
         waiting.holds = true;
         waiting.deadline = now + holdMs;
@@ -162,6 +176,23 @@ final class Publishes {
     throw Objects.requireNonNull(draft.state().draft()).mirrors() && !oldest.isFollowed()
         ? new TidemarkException(ErrorCode.CONFLICT, why + "; make the draft again")
         : PublishChecks.wouldLose(why);
+  }
+
+  /**
+   * The oldest change that the nodes must load before the switch, which cannot be taken apart
+   * again. With a file in it that the engine refused, no write was served any more, and the files
+   * that it replaced were deleted ({@code OpaqueHistoryTest}). The cluster has itself checked the
+   * seals of the built-in engine.
+   */
+  private static @Nullable Waiting oldestToLoad(CollectionRuntime draft) {
+    CollectionSpec spec = draft.state().spec();
+    return draft.state().waiting().stream()
+        .filter(it -> !it.isRecomputableIn(spec))
+        .filter(
+            it ->
+                spec.opaque() || !(it instanceof Waiting.Seal) || draft.losses().lacksAnObject(it))
+        .findFirst()
+        .orElse(null);
   }
 
   private static boolean awaitsCounts(PublishChecks checks, long holdMs) {

@@ -81,6 +81,8 @@ final class Rollbacks {
         && state.stranded().stream().anyMatch(it -> stage.losses().isGone(it.content().rows()))) {
       throw wouldStrand("the store has lost a file of theirs");
     }
+    Drafts.requireNoBadFile(
+        stage, "checkpoint " + checkpoint, "mend the engine, or choose another checkpoint");
     Conversions conversions = stage.jobs().conversions();
     if (conversions.failsForGood()) {
       throw wouldStrand(conversions.failure().orElseThrow());

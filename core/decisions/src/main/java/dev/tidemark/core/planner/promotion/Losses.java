@@ -107,7 +107,7 @@ public final class Losses {
     return change.isRecomputableIn(collection.state().spec());
   }
 
-  private boolean lacksAnObject(Waiting change) {
+  public boolean lacksAnObject(Waiting change) {
     return change.objects().stream().anyMatch(lost::containsKey);
   }
 
@@ -120,8 +120,16 @@ public final class Losses {
   public List<Waiting> supersededBy(Change fresh) {
     return collection.state().waiting().stream()
         .filter(change -> ChangeRules.replacesAllOf(fresh, change))
-        .filter(change -> promotion.wasRefusedAlone(change) || isBlocked(change))
+        .filter(this::hasBadFile)
         .toList();
+  }
+
+  /**
+   * Whether a waiting change is known not to load, for a file that is lost or that its engine
+   * refuses.
+   */
+  public boolean hasBadFile(Waiting change) {
+    return promotion.wasRefusedAlone(change) || isBlocked(change);
   }
 
   /** Whether an engine refuses the oldest seal that waits, and no later one can be to blame. */

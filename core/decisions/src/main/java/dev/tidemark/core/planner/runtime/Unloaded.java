@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.runtime;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
+import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Unseen;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
@@ -138,15 +139,42 @@ public final class Unloaded {
     return lack() != null || (!placed.isEmpty() && !collection.isCoveredBy(mayReturn));
   }
 
-  /** Only its engine can tell whether an opaque change loads, so a sleeper's wait for the wake. */
-  private boolean awaitsEngine() {
-    return collection.state().spec().opaque() && (!collection.isDraft() || collection.isAsleep());
+  /**
+   * Only its engine can tell whether an opaque change loads, so that waits for the wake or the
+   * room. Made current unseen, a bad file could not be withdrawn, and the good ones that it
+   * replaced were deleted ({@code OpaqueHistoryTest}). A switch has been loaded as a draft, and the
+   * filling of a copy replaces nothing.
+   */
+  private boolean awaitsEngine(Waiting change) {
+    CollectionState state = collection.state();
+    if (state.spec().opaque() && change instanceof Waiting.Seal seal && seal.opensEdition()) {
+      return collection.isDraft()
+          && !(state.current().pieces().isEmpty()
+              && Objects.requireNonNull(seal.transfer()).withdrawable().isEmpty());
+    }
+    return state.spec().opaque();
+  }
+
+  /**
+   * Makes current what an opaque copy has got from its collection, up to its first own seal. The
+   * collection keeps what these replace until its engine has loaded them.
+   */
+  public void skipFollowed() {
+    boolean behindOwnSeal = false;
+    for (Waiting change : collection.state().waiting()) {
+      boolean own = Draft.uploadedFor(collection.state(), change.objects());
+      behindOwnSeal |= own && change instanceof Waiting.Seal;
+      boolean stays = change instanceof Waiting.Seal ? behindOwnSeal : own;
+      if (!stays && collection.waitingNumbers().contains(change.number())) {
+        skip(List.of(change), 0);
+      }
+    }
   }
 
   private void skipReplacements(Cause cause) {
     List<Waiting> replacements =
         collection.state().waiting().stream()
-            .filter(change -> !(change instanceof Waiting.Seal) && !awaitsEngine())
+            .filter(change -> !(change instanceof Waiting.Seal) && !awaitsEngine(change))
             .filter(change -> cause != Cause.NO_COPY || !writes.grows(change))
             .toList();
     for (Waiting change : jobs.readBacks().verifiedAmong(replacements)) {
@@ -178,7 +206,7 @@ public final class Unloaded {
       List<Waiting.Seal> ready =
           seals.stream()
               .takeWhile(seal -> state.mayLoad(seal) && !state.tail().waitsBefore(seal.number()))
-              .takeWhile(seal -> seal.opensEdition() || !awaitsEngine())
+              .takeWhile(seal -> !awaitsEngine(seal))
               .toList();
       if (!ready.isEmpty() || (state.opening() == null && state.awaitsDefinition())) {
         skip(ready, 0);
@@ -274,10 +302,24 @@ public final class Unloaded {
 
   /** What has kept its rows from being served for a while, and will not pass by itself. */
   public @Nullable Shortage lack() {
-    return lastingShortages()
-        .filter(each -> each.waitedMs() >= LACKING_MS)
-        .findFirst()
-        .orElse(null);
+    return firstLongOf(lastingShortages());
+  }
+
+  /** The same, or what has kept a pipeline's compaction or swap from being served. */
+  public @Nullable Shortage lackForAll() {
+    CollectionState state = collection.state();
+    List<Waiting> replacements = collection.backlog().replacements();
+    boolean ofPipeline =
+        !replacements.isEmpty()
+            && replacements.stream().noneMatch(it -> it.isRecomputableIn(state.spec()));
+    return firstLongOf(
+        Stream.concat(
+            lastingShortages(),
+            Stream.ofNullable(reservations.shortage()).filter(it -> ofPipeline && it.lasting())));
+  }
+
+  private static @Nullable Shortage firstLongOf(Stream<Shortage> shortages) {
+    return shortages.filter(each -> each.waitedMs() >= LACKING_MS).findFirst().orElse(null);
   }
 
   /** Those of the shards that have no active copy, and that of its next seal. */
