@@ -307,6 +307,15 @@ public record CollectionSpec(
         residency);
   }
 
+  /**
+   * Names the line of changes that it is in. Every restore, forced start and restart of a majority
+   * begins another, and what was worked out in one says nothing of any other. Compare it only for
+   * equality, since a restore can also return to a history that had been left.
+   */
+  public long history() {
+    return lost.isEmpty() ? 0 : lost.getLast().through();
+  }
+
   /** Whether a change of this number, if there was one, was saved after a restored backup. */
   public boolean hasLost(long change) {
     return !lost.isEmpty()

@@ -89,8 +89,8 @@ final class LocalCollection<S> {
   void assign(Assignment assignment, long nowMs) {
     CollectionSpec given = assignment.spec() != null ? assignment.spec() : spec;
     Objects.requireNonNull(given, "the first assignment has no spec");
-    if (spec != null && spec.id() != given.id()) {
-      release(nowMs); // The name now means another collection.
+    if (spec != null && !isContinued(spec, given, assignment.current().number())) {
+      release(nowMs);
     }
     spec = given;
     account.fallsAsleep = given.onDemand() && !assignment.entry();
@@ -132,6 +132,19 @@ final class LocalCollection<S> {
     ReplicaReport.Pin admitting = gate.admitting();
     milestone |= admitting != null && admitting.version() < fresh.number();
     milestone |= !routine && !Objects.equals(admitted, admitting);
+  }
+
+  /**
+   * Whether an assignment goes on from what the node has. After a restore, a node built the new
+   * history's versions on the old one's marks, patches and tail, and so hid rows that had come back
+   * ({@code OtherHistoryTest}). No version's number is used twice, so a history that has the node's
+   * own version has all that led to it. That spares the usual restart, which loses nothing.
+   */
+  private boolean isContinued(CollectionSpec had, CollectionSpec given, long version) {
+    return had.id() == given.id()
+        && (had.history() == given.history()
+            || (current != null && current.number() == version)
+            || (next != null && next.number() == version));
   }
 
   /**
