@@ -124,8 +124,7 @@ final class DirectoryGeneration implements Witness {
 
   /**
    * The position of the catalog before which no copy can start, so that what only those name may be
-   * deleted. A store that can be read but takes no note does not hold this back, since it may be
-   * full, and then only deletes can mend it.
+   * deleted. A full store gets the room for a note from the archive, once a drop is waiting.
    */
   long witnessed() {
     return witnessed;
@@ -156,7 +155,6 @@ final class DirectoryGeneration implements Witness {
     if (compared && hasNews && noting.isDone() && nowMs >= dueMs) {
       dueMs = nowMs + PERIOD_MS;
       if (crowded) {
-        witness(position.getAsLong());
         tidy(group);
       } else {
         note(group);
@@ -177,7 +175,6 @@ final class DirectoryGeneration implements Witness {
 
   private void note(long group) {
     raiseCount();
-    long tried = position.getAsLong();
     List<String> notes = GenerationLadder.notes(count);
     List<String> added = notes.stream().filter(note -> !taken.contains(note)).toList();
     noting =
@@ -190,8 +187,6 @@ final class DirectoryGeneration implements Witness {
                     repeats = false;
                     witness(countedPosition);
                     tidy(group);
-                  } else if (reply.contains(Tenancy.MARKED)) {
-                    witness(tried);
                   }
                 },
                 thread)

@@ -411,8 +411,9 @@ class BackupTest {
     assertThat(take(shop).catalog().position()).isEqualTo(shop.catalog.position());
   }
 
-  @Test
-  void aGroupThatRestartedOnOlderDisksMayNotReplaceItsBackup() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 15, 16, 40})
+  void aGroupThatRestartedOnOlderDisksMayNotReplaceItsBackup(int laterRestarts) throws IOException {
     CatalogImage oldDisk = shop.image();
     shop.seal("busy");
     take(shop);
@@ -421,10 +422,19 @@ class BackupTest {
     restartOn(oldDisk);
     shop.seal("quiet");
     shop.seal("quiet");
+    for (int restart = 0; restart < laterRestarts; restart++) {
+      restartOn(shop.image());
+    }
     assertThatThrownBy(() -> take(shop)).hasMessageContaining("would erase");
 
     restartOn(wholeDisk);
     take(shop);
+    for (int restart = 0; restart < laterRestarts; restart++) {
+      restartOn(shop.image());
+      if (restart % 15 == 14) {
+        take(shop);
+      }
+    }
     assertThat(take(shop).catalog().position()).isEqualTo(shop.catalog.position());
   }
 

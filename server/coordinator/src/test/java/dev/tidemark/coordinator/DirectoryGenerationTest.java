@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.tidemark.coordinator.disk.GenerationFile;
 import dev.tidemark.coordinator.group.Witness;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
@@ -121,6 +120,7 @@ class DirectoryGenerationTest {
     change(generation);
 
     assertThat(kept).last().isEqualTo(Tenancy.generationNote(DirectoryGeneration.MAX_NOTES + 1));
+    assertThat(generation.witnessed()).isZero();
   }
 
   @Test
@@ -196,17 +196,20 @@ class DirectoryGenerationTest {
   }
 
   @Test
-  void aFullStoreHoldsNoDeleteBack() throws IOException {
+  void aFullStoreHoldsDeletesBackOnlyUntilItHasRoomForANote() throws IOException {
     DirectoryGeneration generation = start("own");
     full = true;
     change(generation);
     change(generation);
+    assertThat(generation.witnessed()).isZero();
 
+    full = false;
+    generation.tick(GROUP, nowMs += DirectoryGeneration.PERIOD_MS);
+    generation.tick(GROUP, nowMs += DirectoryGeneration.PERIOD_MS);
     assertThat(generation.witnessed()).isEqualTo(position);
   }
 
   @Test
-  @KnownBug(id = "LOG-32", fails = "a copy whose files may be deleted")
   void aCopyIsRefusedOnceAFullStoreMayHaveDeletedItsFiles() throws IOException {
     DirectoryGeneration generation = start("own");
     full = true;

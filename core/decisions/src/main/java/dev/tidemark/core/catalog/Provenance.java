@@ -125,6 +125,11 @@ public record Provenance(
     return restarts.stream().anyMatch(each -> each.base() > floor && each.position() < position);
   }
 
+  /** Whether it remembers every restart since the catalog had this floor. */
+  public boolean knowsRestartsSince(long floor) {
+    return restarts.size() < RESTARTS_KEPT || restarts.getFirst().base() <= floor;
+  }
+
   /** Whether it has had the fork that was asked for at this base. */
   public boolean hasForked(long order) {
     return forks.stream().anyMatch(fork -> fork.order() == order);
@@ -135,9 +140,13 @@ public record Provenance(
     return forks.isEmpty() ? 0 : forks.getLast().base();
   }
 
-  /** Whether {@code later} has all that {@code earlier} had. Both are images of one cluster. */
+  /**
+   * Whether {@code later} is known to have all that {@code earlier} had. Both are images of one
+   * cluster.
+   */
   public static boolean continues(CatalogImage later, CatalogImage earlier) {
     return later.position() >= earlier.position()
+        && later.provenance().knowsRestartsSince(earlier.floor())
         && !later.provenance().hasLost(earlier.position(), earlier.floor())
         && later.provenance().forks().stream()
             .filter(fork -> !earlier.provenance().forks().contains(fork))

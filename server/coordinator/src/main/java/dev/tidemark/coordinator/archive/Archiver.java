@@ -71,7 +71,7 @@ public final class Archiver implements KeptStates {
   private record Pruned(Generation generation, Retention.Kept kept, long atMs, boolean isFinal) {}
 
   private final Host host;
-  private final ArchiveStore store;
+  private final ReservedRoom store;
   private final UnarchivedLog log;
   private final long historyMs;
   private final LongSupplier unixTimeMs;
@@ -88,7 +88,7 @@ public final class Archiver implements KeptStates {
   public Archiver(
       Host host, ArchiveStore store, UnarchivedLog log, Duration history, LongSupplier unixTimeMs) {
     this.host = host;
-    this.store = store;
+    this.store = new ReservedRoom(store, log, unixTimeMs);
     this.log = log;
     this.historyMs = history.toMillis();
     this.unixTimeMs = unixTimeMs;
@@ -124,7 +124,7 @@ public final class Archiver implements KeptStates {
     }
   }
 
-  /** Takes the archive over, prunes it, adds a snapshot and audits it, as far as each is due. */
+  /** Takes the archive over, and does as much of its upkeep as is due. */
   void maintain() throws IOException {
     long term = host.leadingTerm();
     if (term == 0 || !log.hasAnythingToArchive()) {
@@ -158,6 +158,7 @@ public final class Archiver implements KeptStates {
       addSnapshot(progress);
       prune(progress);
     }
+    store.resizeIfDue(progress, host::committed);
   }
 
   private void takeOver(long term) throws IOException {
@@ -206,10 +207,11 @@ public final class Archiver implements KeptStates {
       var _ = host.confirmLead(); // A node may have shown a loss meanwhile, and caused a break.
       Provenance now = host.committed().provenance();
       if (head.unbrokenSince() == now.unbrokenSince()) {
-        if (!now.hasLost(archived, head.floor())) {
+        if (now.hasLost(archived, head.floor())) {
+          host.foundOldDisks();
+        } else if (now.knowsRestartsSince(head.floor())) {
           return lastHistory;
         }
-        host.foundOldDisks();
       }
     } catch (DamagedArchiveException e) {
       LOG.warn("The archive begins a new history, since {}", e.getMessage());

@@ -61,6 +61,9 @@ public final class UnarchivedLog {
 
   private boolean hasHadCollections;
 
+  /** The position after the last entry that dropped a collection or a draft. */
+  private long lastDrop;
+
   public UnarchivedLog(long maxBytes, LongSupplier unixTimeMs) {
     this.maxBytes = maxBytes;
     this.unixTimeMs = unixTimeMs;
@@ -74,6 +77,9 @@ public final class UnarchivedLog {
     for (CatalogRecord record : entry.batch().records()) {
       isChange |= !(record instanceof CatalogRecord.EpochStarted);
       mayFollowALoss |= record instanceof CatalogRecord.NumbersSkipped;
+      if (record instanceof CatalogRecord.Dropped) {
+        lastDrop = catalog.position();
+      }
     }
     long timeMs = entry.timeMs() > 0 ? entry.timeMs() : unixTimeMs.getAsLong();
     var held = new Held(new LogPart.Entry(timeMs, encoded), Point.of(catalog));
@@ -143,6 +149,15 @@ public final class UnarchivedLog {
 
   synchronized boolean hasAnythingToArchive() {
     return hasHadCollections;
+  }
+
+  /** The position of the last drop of a collection, if the archive may lack it, or else 0. */
+  synchronized long lastUnarchivedDrop() {
+    return progress == null || progress.position() < lastDrop ? lastDrop : 0;
+  }
+
+  long maxBytes() {
+    return maxBytes;
   }
 
   synchronized boolean fillsAFile() {

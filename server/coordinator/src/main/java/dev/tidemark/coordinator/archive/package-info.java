@@ -9,10 +9,8 @@
  *
  * <ul>
  *   <li>A file is deleted from the store only once no kept state needs it. So nothing is deleted
- *       while the archive cannot be written, and a full store must be given some room before
- *       dropping a collection frees more. If nothing else can go, delete {@code archive/} and
- *       {@code histories/} from it. The leader begins them again, and until then there is no
- *       archive.
+ *       while the archive cannot be written, and it keeps some room in reserve to record a drop in
+ *       a full store. If its own files are deleted, the leader begins it again.
  *   <li>By default only the latest state is kept. The archive then has two snapshots and the log
  *       since the older one, which is up to about ten times the size of a snapshot, or 16 MiB.
  *       Deleted and dropped rows of small writes stay in it until two more snapshots have been

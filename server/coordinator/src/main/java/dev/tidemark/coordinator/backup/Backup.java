@@ -100,7 +100,7 @@ public final class Backup {
         throw new TidemarkException(
             ErrorCode.CONFLICT,
             to.volume()
-                + " holds the backup of another cluster, or one with changes that this cluster has lost, which this would erase. Back up to another location");
+                + " holds the backup of another cluster, or one with changes that this cluster may have lost, which this would erase. Back up to another location");
       }
       CatalogImage copied = new Backup(store, update, only, progress).copy(catalog, first);
       var manifest =

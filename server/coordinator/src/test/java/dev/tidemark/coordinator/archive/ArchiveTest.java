@@ -140,11 +140,42 @@ class ArchiveTest {
     assertThat(group.files).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 110}) // The last overflows the backlog, and needs a snapshot.
+  void aDropMakesRoomInAFullStore(int writesBefore) throws IOException {
+    group.create("other");
+    for (int round = 0; round < 2; round++) {
+      fillTheStore();
+      for (int write = 0; write < writesBefore; write++) {
+        group.append("other", new byte[10_000]);
+      }
+
+      dropAndWait();
+
+      assertThat(group.files).as("the dropped collection's files").isEmpty();
+      assertThat(latestPosition()).isEqualTo(group.catalog.position());
+    }
+  }
+
   @Test
   @KnownBug(id = "STORE-33", fails = "the dropped collection's files")
-  void aDropMakesRoomInAFullStore() throws IOException {
+  void aDropMakesRoomInAFullStoreHoweverMuchWasWrittenSince() throws IOException {
+    group.create("other");
+    fillTheStore();
+    byte[] lines = new byte[4 << 20];
+    new Random(1).nextBytes(lines);
+    group.append("other", lines);
+
+    dropAndWait();
+
+    assertThat(group.files).as("the dropped collection's files").isEmpty();
+  }
+
+  private void fillTheStore() throws IOException {
+    group.network = store::serve;
     group.create("shop");
     group.seal("shop");
+    group.nowMs += ReservedRoom.PERIOD_MS;
     group.second();
     long capacity = storedBytes();
     group.network =
@@ -155,17 +186,19 @@ class ArchiveTest {
           }
           return store.serve(request);
         };
+  }
 
+  private void dropAndWait() throws IOException {
     group.commit(new CatalogRecord.Dropped("shop"));
-    for (int second = 0; second < 60; second++) {
+    for (int second = 0; second < 5; second++) {
       try {
         group.second();
       } catch (IOException _) {
         group.leader().deleteFiles();
       }
+      assertThat(ArchivingGroup.filesOf(reader.read(ArchiveReader.Wanted.LATEST).image()))
+          .allMatch(group.files::contains);
     }
-
-    assertThat(group.files).as("the dropped collection's files").isEmpty();
   }
 
   /** Each segment counts as a megabyte. */
