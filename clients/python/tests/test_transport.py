@@ -2,6 +2,9 @@
 
 import json
 import os
+import pickle
+import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -14,6 +17,7 @@ from typing import Any
 from unittest import mock
 
 from tidemark import Tidemark, TidemarkError
+from tidemark.errors import TokenRefusal
 
 CLUSTER, TOKEN = "Tidemark-Cluster", "Tidemark-Write-Token"
 
@@ -110,6 +114,27 @@ class TransportTest(unittest.TestCase):
         for _ in range(20):
             client.write("a", [{"id": "x"}])
         self.assertEqual([node.requests for node in reused], [[], []])
+
+    def test_errors_cross_from_one_process_to_another(self) -> None:
+        for error in TidemarkError("no_room", "full", True), TokenRefusal("stale", "old", "1.2"):
+            error.add_note("in a worker")
+            copy = pickle.loads(pickle.dumps(error))
+            self.assertEqual(
+                (type(copy), str(copy), vars(copy)), (type(error), str(error), vars(error))
+            )
+
+    def test_calls_import_nothing_that_a_fork_could_leave_half_loaded(self) -> None:
+        program = """if True:
+            import sys
+            from tidemark import Tidemark
+            client = Tidemark(sys.argv[1])
+            before = set(sys.modules)
+            client.write("a", [{"id": "x"}])
+            client.status("a")
+            print(sorted(set(sys.modules) - before))
+        """
+        command = [sys.executable, "-c", program, self.node(saves).url]
+        self.assertEqual(subprocess.check_output(command, text=True).strip(), "[]")
 
     def test_follows_a_cluster_that_has_taken_over_all_its_addresses(self) -> None:
         nodes = [self.node(saves) for _ in range(3)]

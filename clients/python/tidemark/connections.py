@@ -1,5 +1,6 @@
 """Keep-alive connections, and one request on one of them."""
 
+import codecs
 import contextlib
 import http.client
 import selectors
@@ -16,6 +17,10 @@ from urllib.parse import urlsplit
 _UNACKNOWLEDGED_S = 2.5
 #: Well under the time after which a node or a load balancer closes an idle connection.
 _MAX_IDLE_S = 30
+
+# Python loads this codec at the first connection. A child that is forked meanwhile inherits it half
+# loaded, and can never connect (test_transport.py).
+codecs.lookup("idna")
 
 
 class Connections:

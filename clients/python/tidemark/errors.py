@@ -1,6 +1,7 @@
 """Tells Tidemark's own refusals from whatever a proxy says in a node's place."""
 
 import json
+from typing import Any
 
 from .types import Json
 
@@ -13,6 +14,10 @@ class TidemarkError(Exception):
         self.code = code
         self.retryable = retryable
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A `multiprocessing.Pool` hangs on a worker's error that it cannot unpickle."""
+        return type(self), (self.code, str(self), self.retryable), vars(self)
+
 
 class TokenRefusal(TidemarkError):
     """Only the call's write token was at fault."""
@@ -20,6 +25,9 @@ class TokenRefusal(TidemarkError):
     def __init__(self, code: str, message: str, fresh: str) -> None:
         super().__init__(code, message, False)
         self.fresh = fresh
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.code, str(self), self.fresh), vars(self)
 
 
 def read_reply(url: str, status: int, body: bytes) -> Json | TidemarkError:
