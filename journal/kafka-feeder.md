@@ -13,7 +13,7 @@ Only the last row was built.
 | Empty writes that move quiet collections on | A change for each collection and partition, all the time. |
 | **A local bookmark: an offset, and each collection's position as of that offset** | Chosen. |
 
-A bookmark says that a collection which has reached its listed position needs nothing below the offset. No later event makes that false, so it can be old or lost. A collection that is found below its listed position sends the reader back to there.
+A bookmark says that a collection which has reached its listed position needs nothing below the offset. No later event makes that false, so it can be old or lost. A collection that is found below its listed position sends the reader back to there. [What else a bookmark must show](kafka-feeder-exactness.md) came later.
 
 ## The test
 

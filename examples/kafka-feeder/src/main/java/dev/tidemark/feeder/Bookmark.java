@@ -1,36 +1,47 @@
 package dev.tidemark.feeder;
 
 import dev.tidemark.api.Json;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Spares a restart from reading a whole partition again. It says that a collection which has
- * reached its position here needs no record below {@code offset}. That stays true whatever happens
- * later, so an old bookmark is as safe as a new one, or as none.
+ * What the feeder knows of one partition. It spares a restart from reading all of that again, and
+ * shows what Kafka has lost meanwhile.
  *
- * @param firsts the offset of each collection's first record
+ * @param scanned every record below this offset is accounted for in {@code collections}
+ * @param last the last record below it, if one is known
  */
-record Bookmark(long offset, Map<String, Long> positions, Map<String, Long> firsts) {
-  static Bookmark read(Path file) {
-    return Files.exists(file)
-        ? Json.REPLIES.readValue(file, Bookmark.class)
-        : new Bookmark(0, Map.of(), Map.of());
+record Bookmark(
+    int format, long scanned, @Nullable Mark last, Map<String, Track.Stored> collections) {
+  static final int FORMAT = 2;
+
+  /** A collection that had reached its position here needed no record below the offset. */
+  private record Format1(long offset, Map<String, Long> positions, Map<String, Long> firsts) {
+    Bookmark upgraded() {
+      var tracks = new HashMap<String, Track.Stored>();
+      firsts.forEach(
+          (name, first) -> {
+            long at = positions.getOrDefault(name, 0L);
+            long next = Math.max(at, offset);
+            tracks.put(name, new Track.Stored(first, false, at, at, next, 0, 0, Map.of(), Map.of()));
+          });
+      tracks.keySet().removeIf(name -> !Chunk.isCollection(name));
+      return new Bookmark(FORMAT, offset, null, tracks);
+    }
   }
 
-  void write(Path file) {
-    Path part = file.resolveSibling(file.getFileName() + ".part");
-    try {
-      Files.deleteIfExists(part);
-      Files.write(part, Json.write(this), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-      Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  static Bookmark at(long offset) {
+    return new Bookmark(FORMAT, offset, null, Map.of());
+  }
+
+  static Bookmark read(Path file) {
+    return switch (JsonFiles.read(file, JsonNode.class).path("format").asInt(1)) {
+      case 1 -> JsonFiles.read(file, Format1.class).upgraded();
+      case FORMAT -> JsonFiles.read(file, Bookmark.class);
+      default -> throw new IllegalStateException("a later release wrote " + file);
+    };
   }
 }

@@ -1,91 +1,174 @@
 package dev.tidemark.feeder;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.feeder.SourceWriter.Ask;
+import dev.tidemark.feeder.SourceWriter.Failed;
+import dev.tidemark.feeder.SourceWriter.Found;
+import dev.tidemark.feeder.SourceWriter.Outcome;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.TopicPartition;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds collections from a Kafka topic, with a {@link PartitionReader} for each partition. A
- * record's key names its collection, and its value is one or more lines of a write. It is safe to
- * kill at any moment, and that is how it is stopped.
+ * Feeds collections from a Kafka topic. A record's key names its collection, and its value is one
+ * or more lines of a write. It is safe to kill at any moment, and that is how it is stopped.
+ *
+ * <p>One thread owns all state. In each round it scans new records, takes the outcomes of calls,
+ * writes the bookmarks, brings the records that are due into memory, and starts the next calls.
  */
 public final class Feeder {
   private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
-  private static final Duration LOOK_FOR_PARTITIONS = Duration.ofSeconds(30);
+  private static final int CALLS_AT_ONCE = 256;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(10);
+  private static final Duration RETRY_EVERY = Duration.ofSeconds(2);
+  private static final Duration BUSY_WAIT = Duration.ofMillis(5);
+  private static final Duration IDLE_WAIT = Duration.ofSeconds(1);
 
-  private final Properties kafka = new Properties();
-  private final HashSet<String> sources = new HashSet<>();
-  private final Path bookmarks;
-  private final TidemarkClient tidemark;
+  private final TopicReader reader;
+  private final SourceWriter writer;
+  private final Map<String, CollectionFeed> feeds = new HashMap<>();
 
-  private Feeder(Path kafkaProperties, Path bookmarks, List<String> urls) throws IOException {
-    try (Reader file = Files.newBufferedReader(kafkaProperties)) {
-      kafka.load(file);
-    }
-    this.bookmarks = Files.createDirectories(bookmarks);
-    tidemark = TidemarkClient.builder(urls).token(System.getenv("TIDEMARK_TOKEN")).build();
+  /** Those that are not idle, with the one that has waited longest for a call first. */
+  private final SequencedSet<CollectionFeed> active = new LinkedHashSet<>();
+
+  private final Map<CollectionFeed, CompletableFuture<Outcome>> calls = new HashMap<>();
+  private long looked = System.nanoTime();
+  private long retried = System.nanoTime();
+
+  private Feeder(TopicReader reader, SourceWriter writer) {
+    this.reader = reader;
+    this.writer = writer;
   }
 
-  public static void main(String[] args) throws Exception {
+  public static void main(String[] args) throws IOException {
     if (args.length < 4) {
       System.err.println("Arguments: TOPIC KAFKA_PROPERTIES BOOKMARK_FOLDER URL...");
       System.exit(2);
     }
-    // To go on with the other partitions would hide that one has stopped.
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> {
           LOG.error("The feeder has stopped", failure);
           System.exit(1);
         });
+    var kafka = new Properties();
+    try (Reader file = Files.newBufferedReader(Path.of(args[1]))) {
+      kafka.load(file);
+    }
     List<String> urls = List.of(args).subList(3, args.length);
-    new Feeder(Path.of(args[1]), Path.of(args[2]), urls).follow(args[0]);
+    var tidemark = TidemarkClient.builder(urls).token(System.getenv("TIDEMARK_TOKEN")).timeout(CALL_TIMEOUT).build();
+    var reader = new TopicReader(kafka, args[0], Files.createDirectories(Path.of(args[2])));
+    new Feeder(reader, new SourceWriter(tidemark)).run();
   }
 
-  private void follow(String topic) throws InterruptedException, ExecutionException {
-    try (Admin admin = Admin.create(kafka)) {
-      while (true) {
-        try {
-          admin.describeTopics(List.of(topic)).allTopicNames().get().values().forEach(this::read);
-        } catch (ExecutionException e) {
-          if (sources.isEmpty()) {
-            throw e;
-          }
-          LOG.warn("Cannot look for new partitions: {}", e.getMessage());
-        }
-        Thread.sleep(LOOK_FOR_PARTITIONS);
+  private void run() {
+    reader.lookAtTopic();
+    while (true) {
+      askKafka(this::scan);
+      takeOutcomes();
+      // The mark of a record is on disk before the record is saved. Otherwise, a crash could hide
+      // that Kafka has lost a saved record and given its offset to another.
+      reader.partitions().parallelStream()
+          .filter(Partition::hasChanged)
+          .forEach(Partition::writeBookmark);
+      moveWindows();
+      startCalls();
+    }
+  }
+
+  private void scan() {
+    if (System.nanoTime() - looked >= LOOK_EVERY.toNanos()) {
+      looked = System.nanoTime();
+      reader.lookAtTopic();
+    }
+    for (Track track : reader.scan(active.isEmpty() && !reader.isOrdering() ? IDLE_WAIT : BUSY_WAIT)) {
+      CollectionFeed feed = feeds.computeIfAbsent(track.collection, CollectionFeed::new);
+      feed.follow(track);
+      active.add(feed);
+    }
+  }
+
+  private void takeOutcomes() {
+    Map.copyOf(calls)
+        .forEach(
+            (feed, call) -> {
+              if (call.isDone()) {
+                calls.remove(feed, call);
+                feed.take(verified(feed, call.join()));
+              }
+            });
+    active.removeIf(CollectionFeed::isIdle);
+    if (System.nanoTime() - retried >= RETRY_EVERY.toNanos()) {
+      retried = System.nanoTime();
+      active.forEach(CollectionFeed::retry);
+    }
+  }
+
+  private Outcome verified(CollectionFeed feed, Outcome outcome) {
+    try {
+      if (outcome instanceof Found found) {
+        reader.verifyPositions(feed, found.positions());
+      }
+      return outcome;
+    } catch (RetriableException e) {
+      return new Failed(new Ask(feed.name), "Kafka cannot confirm its position: " + e.getMessage());
+    }
+  }
+
+  /** Each window goes to the lowest offset that is needed, so that one read serves all. */
+  private void moveWindows() {
+    Map<Partition, Long> needed = lowest(CollectionFeed::needed);
+    Map<Partition, Long> pending = lowest(CollectionFeed::pending);
+    for (Partition partition : reader.partitions()) {
+      partition.window.dropBelow(pending.getOrDefault(partition, Long.MAX_VALUE));
+      long offset = needed.getOrDefault(partition, Long.MAX_VALUE);
+      if (offset < partition.scanned() && !partition.window.covers(offset)) {
+        askKafka(() -> reader.readAgain(partition, offset));
       }
     }
   }
 
-  private void read(TopicDescription topic) {
-    // A topic that is deleted and made again counts its offsets from 0, but has a new id.
-    String prefix = "kafka:" + topic.topicId() + ":";
-    if (!sources.stream().allMatch(source -> source.startsWith(prefix))) {
-      throw new IllegalStateException("the topic was made again while it was being read");
-    }
-    for (int number = 0; number < topic.partitions().size(); number++) {
-      String source = prefix + number;
-      if (sources.add(source)) {
-        var reader =
-            new PartitionReader(
-                kafka,
-                new TopicPartition(topic.name(), number),
-                new SourceWriter(tidemark, source),
-                bookmarks.resolve(source.replace(':', '-') + ".json"));
-        Thread.ofPlatform().name(source).start(reader::run);
+  private Map<Partition, Long> lowest(Function<CollectionFeed, List<Track>> tracks) {
+    return active.stream()
+        .flatMap(feed -> tracks.apply(feed).stream())
+        .collect(Collectors.toMap(track -> track.partition, Track::next, Math::min));
+  }
+
+  private void startCalls() {
+    for (CollectionFeed feed : List.copyOf(active)) {
+      if (calls.size() == CALLS_AT_ONCE) {
+        return;
       }
+      feed.nextCall()
+          .ifPresent(
+              call -> {
+                calls.put(
+                    feed,
+                    CompletableFuture.supplyAsync(() -> writer.make(call), Thread::startVirtualThread));
+                active.addLast(feed);
+              });
+    }
+  }
+
+  private static void askKafka(Runnable step) {
+    try {
+      step.run();
+    } catch (RetriableException e) {
+      LOG.warn("Will ask Kafka again: {}", e.toString());
     }
   }
 }

@@ -21,7 +21,8 @@ import org.apache.kafka.common.utils.Utils;
 /** Apache Kafka's own server, in this JVM and on loopback ports. */
 final class Broker implements AutoCloseable {
   private final String address = freeAddress();
-  private final KafkaRaftServer server;
+  private final KafkaConfig settings;
+  private KafkaRaftServer server;
 
   Broker(Path dir) throws IOException {
     Path file = Files.createDirectories(dir).resolve("server.properties");
@@ -34,13 +35,30 @@ final class Broker implements AutoCloseable {
       controller.listener.names=CONTROLLER
       controller.quorum.voters=1@%2$s
       log.dirs=%3$s
+      log.index.size.max.bytes=262144
+      log.cleaner.backoff.ms=500
+      log.cleaner.dedupe.buffer.size=8388608
+      transaction.state.log.num.partitions=1
+      transaction.state.log.replication.factor=1
+      transaction.state.log.min.isr=1
       """
             .formatted(address, freeAddress(), dir.resolve("data")));
     String[] format = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file};
     StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream()));
-    server =
-        new KafkaRaftServer(KafkaConfig.fromProps(Utils.loadProps(file.toString())), Time.SYSTEM);
+    settings = KafkaConfig.fromProps(Utils.loadProps(file.toString()));
+    server = start(settings);
+  }
+
+  private static KafkaRaftServer start(KafkaConfig settings) {
+    var server = new KafkaRaftServer(settings, Time.SYSTEM);
     server.startup();
+    return server;
+  }
+
+  void restartAround(Runnable whileStopped) {
+    close();
+    whileStopped.run();
+    server = start(settings);
   }
 
   private static String freeAddress() {

@@ -94,19 +94,21 @@ public final class Demo implements AutoCloseable {
 
   /** Its bookmarks are in the folder of this name, and its log is beside that. */
   Process startFeeder(String name) throws IOException {
+    Process feeder = feeder(dir, Shops.TOPIC, name, urls).start();
+    feeders.add(feeder);
+    return feeder;
+  }
+
+  static ProcessBuilder feeder(Path dir, String topic, String name, List<String> urls) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx256m", QUICK_START, "-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(Feeder.class.getName(), Shops.TOPIC, "kafka.properties", name));
+    command.addAll(List.of(Feeder.class.getName(), topic, "kafka.properties", name));
     command.addAll(urls);
-    Process feeder =
-        new ProcessBuilder(command)
+    return new ProcessBuilder(command)
             .directory(dir.toFile())
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(name + ".log").toFile()))
-            .start();
-    feeders.add(feeder);
-    return feeder;
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(name + ".log").toFile()));
   }
 
   void killFeeders() {

@@ -1,0 +1,80 @@
+package dev.tidemark.feeder;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** Reads what any partition has at any offset now. */
+final class Cursor {
+  static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Consumer<String, byte[]> consumer;
+  private final Map<TopicPartition, Long> prefetched = new HashMap<>();
+
+  private Cursor(Properties kafka, Map<String, String> more) {
+    var settings = new HashMap<>(more);
+    settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "0");
+    consumer = consumer(kafka, settings);
+  }
+
+  static Cursor ofChunks(Properties kafka) {
+    return new Cursor(kafka, Map.of());
+  }
+
+  /** A broker sends one whole batch of records, and no more, if that is over the limit. */
+  static Cursor ofSingleBatches(Properties kafka, IsolationLevel isolation) {
+    return new Cursor(
+        kafka,
+        Map.of(
+            ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+            "1",
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+            isolation.toString()));
+  }
+
+  /** One that joins no group, and never moves by itself. */
+  static Consumer<String, byte[]> consumer(Properties kafka, Map<String, String> more) {
+    var settings = new Properties();
+    settings.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "10000");
+    settings.putAll(kafka);
+    settings.keySet().removeIf(key -> key.toString().startsWith("group."));
+    settings.setProperty(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
+    settings.setProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    settings.setProperty(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    settings.setProperty(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+    settings.putAll(more);
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** Gives a chunk of at least one offset. */
+  Chunk read(TopicPartition partition, long from) {
+    consumer.assign(List.of(partition));
+    if (Objects.equals(prefetched.get(partition), from)) {
+      // The consumer fetched this ahead at its last poll, and the log may have changed since.
+      var _ = fetch(partition, from);
+    }
+    return fetch(partition, from);
+  }
+
+  private Chunk fetch(TopicPartition partition, long from) {
+    consumer.seek(partition, from);
+    var records = consumer.poll(PATIENCE).records(partition);
+    long to = consumer.position(partition, PATIENCE);
+    prefetched.put(partition, to);
+    if (to == from) {
+      throw new TimeoutException("nothing came from offset " + from + " of " + partition);
+    }
+    return new Chunk(from, to, records);
+  }
+}

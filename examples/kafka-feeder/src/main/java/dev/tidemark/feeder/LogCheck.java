@@ -1,0 +1,108 @@
+package dev.tidemark.feeder;
+
+import java.util.List;
+import java.util.Properties;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
+
+/**
+ * Shows that what was read is a whole piece of the log that was read before, or throws. A consumer
+ * passes in silence over records that a compaction has removed, and over offsets that a broker has
+ * lost and given to other records. {@code KafkaFaultsTest} has each case.
+ */
+final class LogCheck {
+  private final Topic topic;
+  private final Cursor committed;
+  private final Cursor uncommitted;
+
+  LogCheck(Properties kafka, Topic topic) {
+    this.topic = topic;
+    committed = Cursor.ofSingleBatches(kafka, IsolationLevel.READ_COMMITTED);
+    uncommitted = Cursor.ofSingleBatches(kafka, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** To be called after the chunk was read, and before it is used. */
+  void verify(Partition partition, Chunk chunk) {
+    if (!chunk.records().isEmpty()) {
+      requireSameEnd(partition);
+    }
+    long expected = chunk.from();
+    for (ConsumerRecord<String, byte[]> record : chunk.records()) {
+      requireTransactions(partition, expected, record.offset());
+      expected = record.offset() + 1;
+    }
+    requireTransactions(partition, expected, chunk.to());
+  }
+
+  /** The last record that was scanned must still be the last below there, unless it has expired. */
+  private void requireSameEnd(Partition partition) {
+    Mark last = partition.last();
+    if (last == null) {
+      return;
+    }
+    for (long at = last.offset(); at < partition.scanned(); ) {
+      try {
+        Chunk now = committed.read(partition.id, at).below(partition.scanned());
+        List<Mark> expected = at == last.offset() ? List.of(last) : List.of();
+        if (!now.records().stream().map(Mark::of).toList().equals(expected)) {
+          throw truncated(partition, at);
+        }
+        at = now.to();
+      } catch (OffsetOutOfRangeException _) {
+        at = startPast(partition, at);
+      }
+    }
+  }
+
+  /**
+   * Offsets without a committed record must be aborted records, or the markers that end
+   * transactions. No consumer shows a marker, but each is a batch that moves it on by one.
+   */
+  private void requireTransactions(Partition partition, long from, long to) {
+    for (long at = from; at < to; ) {
+      try {
+        Chunk batch = uncommitted.read(partition.id, at);
+        if (batch.to() - at != Math.max(1, batch.records().size())) {
+          throw CannotGoOnException.compacted(partition, at);
+        }
+        at = batch.to();
+      } catch (OffsetOutOfRangeException _) {
+        at = startPast(partition, at);
+      }
+    }
+  }
+
+  /** A position that this feeder did not write must follow one of its collection's records. */
+  void verifyPosition(Track track, long position) {
+    long at = position - 1;
+    try {
+      Chunk now = uncommitted.read(track.partition.id, at).below(position);
+      if (now.records().stream().noneMatch(record -> track.collection.equals(record.key()))) {
+        throw truncated(track.partition, at);
+      }
+    } catch (OffsetOutOfRangeException _) {
+      var _ = startPast(track.partition, at);
+    }
+  }
+
+  /** Says why an offset that is needed is out of range. */
+  CannotGoOnException outOfRange(Partition partition, long offset) {
+    var _ = startPast(partition, offset);
+    return CannotGoOnException.expired(partition, offset);
+  }
+
+  /** For an offset that is out of range: where the log starts, if that is the reason. */
+  private long startPast(Partition partition, long offset) {
+    long start = topic.startOf(partition.id);
+    if (start <= offset) {
+      throw truncated(partition, offset);
+    }
+    return start;
+  }
+
+  private CannotGoOnException truncated(Partition partition, long offset) {
+    var _ = topic.confirm();
+    return CannotGoOnException.truncated(partition, offset);
+  }
+}

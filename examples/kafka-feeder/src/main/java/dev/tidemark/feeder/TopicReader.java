@@ -1,0 +1,207 @@
+package dev.tidemark.feeder;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * <i>Scans</i> every partition once, ahead of the writes, to learn where each collection has
+ * records. Those that were not kept in memory are read again when their turn comes. All that it
+ * reads passes the {@link LogCheck}. After a {@link RetriableException}, any call can be repeated.
+ */
+final class TopicReader {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicReader.class);
+  private static final long WINDOW_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** Once the scan has reached {@code ends}, it has seen all that came before {@code scanned}. */
+  private record Cut(List<Long> scanned, Future<Map<TopicPartition, Long>> ends) {}
+
+  private final Topic topic;
+  private final BookmarkFolder bookmarks;
+  private final Consumer<String, byte[]> scanner;
+  private final Cursor again;
+  private final LogCheck check;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final List<Partition> former;
+  private final List<Track> grown = new ArrayList<>();
+  private @Nullable Cut cut;
+  private @Nullable Cut cutAtLastLook;
+  private @Nullable Future<Map<TopicPartition, Long>> starts;
+
+  TopicReader(Properties kafka, String name, Path folder) {
+    topic = new Topic(kafka, name);
+    bookmarks = new BookmarkFolder(folder, topic);
+    former = bookmarks.formerPartitions();
+    if (!former.isEmpty()) {
+      LOG.warn("{} was made again. Any unsaved records of the old topic are lost", name);
+    }
+    scanner = Cursor.consumer(kafka, Map.of());
+    again = Cursor.ofChunks(kafka);
+    check = new LogCheck(kafka, topic);
+  }
+
+  List<Partition> partitions() {
+    return partitions;
+  }
+
+  /** To be called first, and then now and again. */
+  void lookAtTopic() {
+    topic.requireNoCompaction();
+    confirmTopic();
+    if (starts != null && starts.state() == Future.State.SUCCESS) {
+      starts
+          .resultNow()
+          .forEach((id, start) -> of(id).tracks.values().forEach(it -> it.forgetBelow(start)));
+    }
+    starts = topic.offsets(ids(), OffsetSpec.earliest());
+    if (cut != null && cut.equals(cutAtLastLook)) {
+      LOG.warn(
+          "Some records wait until every partition has been read to its end. One is long, has no"
+              + " leader or has an open transaction");
+    }
+    cutAtLastLook = cut;
+  }
+
+  private void confirmTopic() {
+    int count = topic.confirm();
+    if (count > partitions.size()) {
+      List<Partition> added = bookmarks.open(partitions.size(), count);
+      partitions.addAll(added);
+      scanner.assign(ids());
+      for (Partition partition : added) {
+        LOG.info("Reading {} from offset {}", partition.id, partition.scanned());
+        scanner.seek(partition.id, partition.scanned());
+        grown.addAll(partition.tracks.values());
+      }
+      // Any key may have moved.
+      partitions.forEach(partition -> partition.ordered = 0);
+      cut = null;
+    }
+  }
+
+  /** Gives the tracks that are new, or have new records. */
+  List<Track> scan(Duration wait) {
+    Map<Partition, Chunk> chunks = poll(wait);
+    try {
+      chunks.forEach(check::verify);
+      if (!chunks.isEmpty()) {
+        confirmTopic();
+      }
+    } catch (RetriableException e) {
+      chunks.forEach((partition, chunk) -> scanner.seek(partition.id, chunk.from()));
+      throw e;
+    }
+    chunks.forEach(this::accept);
+    advanceCut();
+    List<Track> tracks = List.copyOf(grown);
+    grown.clear();
+    return tracks;
+  }
+
+  private Map<Partition, Chunk> poll(Duration wait) {
+    ConsumerRecords<String, byte[]> polled;
+    try {
+      polled = scanner.poll(wait);
+    } catch (OffsetOutOfRangeException e) {
+      Partition partition = of(e.partitions().iterator().next());
+      throw check.outOfRange(partition, partition.scanned());
+    }
+    var chunks = new LinkedHashMap<Partition, Chunk>();
+    polled
+        .nextOffsets()
+        .forEach(
+            (id, next) -> {
+              if (next.offset() > of(id).scanned()) {
+                chunks.put(of(id), new Chunk(of(id).scanned(), next.offset(), polled.records(id)));
+              }
+            });
+    return chunks;
+  }
+
+  private void accept(Partition partition, Chunk chunk) {
+    for (var record : chunk.records()) {
+      if (!Chunk.isUsable(record)) {
+        LOG.warn(
+            "Skipped offset {} of {}: it needs a value, and a key that names a collection and no draft",
+            record.offset(),
+            partition.id);
+      }
+    }
+    partition.scan(chunk, grown::add);
+    partition.window.offer(chunk, WINDOW_BYTES / partitions.size());
+  }
+
+  /** Whether it has scanned records that are not yet {@linkplain Partition#ordered ordered}. */
+  boolean isOrdering() {
+    return partitions.stream().anyMatch(it -> it.ordered < it.scanned());
+  }
+
+  private void advanceCut() {
+    Cut open = cut;
+    if (open != null && open.ends().isDone()) {
+      cut = null;
+      Map<TopicPartition, Long> ends = Topic.await(open.ends());
+      if (partitions.stream().allMatch(it -> it.scanned() >= ends.getOrDefault(it.id, 0L))) {
+        partitions.forEach(it -> it.ordered = open.scanned().get(it.id.partition()));
+      } else {
+        cut = open;
+      }
+    }
+    if (cut == null && isOrdering()) {
+      List<Long> scanned = partitions.stream().map(Partition::scanned).toList();
+      cut = new Cut(scanned, topic.offsets(ids(), OffsetSpec.latest()));
+    }
+  }
+
+  /** Brings records that were scanned into the partition's window. */
+  void readAgain(Partition partition, long from) {
+    Chunk chunk;
+    try {
+      chunk = again.read(partition.id, from).below(partition.scanned());
+    } catch (OffsetOutOfRangeException _) {
+      throw check.outOfRange(partition, from);
+    }
+    check.verify(partition, chunk);
+    var _ = topic.confirm();
+    partition.window.replaceBy(chunk);
+  }
+
+  /** Throws if a collection's saved positions do not suit what Kafka has. */
+  void verifyPositions(CollectionFeed feed, Map<String, Long> positions) {
+    for (Track track : feed.tracks()) {
+      long saved = positions.getOrDefault(track.partition.source, 0L);
+      if (track.hasNeverReached(saved)) {
+        check.verifyPosition(track, saved);
+      }
+    }
+    for (Partition gone : former) {
+      Track track = gone.tracks.get(feed.name);
+      long saved = positions.getOrDefault(gone.source, 0L);
+      if (track != null && saved < track.position()) {
+        throw CannotGoOnException.expired(gone, saved);
+      }
+    }
+  }
+
+  private Partition of(TopicPartition id) {
+    return partitions.get(id.partition());
+  }
+
+  private List<TopicPartition> ids() {
+    return partitions.stream().map(partition -> partition.id).toList();
+  }
+}
