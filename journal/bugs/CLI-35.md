@@ -6,17 +6,15 @@
 
 **Cause.** A key of any one whole row counted as a column of the whole input. And the look-up and the write were two steps.
 
-**Fix.** An import erases a value only if the row or `--clear` names its field. `ErasureCheck` refuses a row that leaves out a stored value. `UnnamedFields` sends a row that leaves out any other field as an upsert, which keeps a value that comes later.
+**Fix.** An import erases a value only if the row or `--clear` names its field. `ErasureCheck` refuses a row that leaves out a stored value. `UnnamedFields` sends every row as an upsert, which keeps a value that comes later. Only `--replace` and `--clear '*'` send rows whole.
 
 | also weighed | why not |
 | --- | --- |
 | Let as many rows lose a field as name it. | This was the first fix, meant to spare nightly imports a flag. A file with stock on half its rows erased the rest's. That file and the end of a sale have the same bytes, so no margin can tell them apart. |
 | Refuse nothing, and always upsert. | A feed that ends a discount by leaving its key out would keep that discount, without a word. |
-| Look up, and then upsert every row. | It would close what is left, but every import would build its indexes on the query nodes. |
+| Upsert only the rows that leave out a known field. | This was the second fix, meant to spare the query nodes from building every import's indexes. It still erased a value whose field was added while the batch was under way, one in a collection that the file had just created, and one that another feed wrote to the same draft. A repeated id also erased fields that only other ids named. |
 | Guard each row with `_if`. | No filter can ask whether a text or a vector exists, and a line that fails its condition is dropped silently. |
 
-**Tests.** In `ImportErasureTest`, `norDoAllTheOtherRows` has one row of 1,101 that leaves the field out, and `aFirstValueThatArrivesAfterTheLookUpIsKept` lets another feed overtake the batch in a proxy.
+**Tests.** In `ImportErasureTest`, `norDoAllTheOtherRows` has one row of 1,101 that leaves the field out, and `aFirstValueThatArrivesAfterTheLookUpIsKept` lets another feed overtake the batch in a proxy. The four tests after it do so for what the second fix left.
 
-**Cost.** A feed that drops optional keys needs `--clear`, or nulls. Each batch costs a status call. 200,000 rows of 30 words took a node 4.9 and 9.6 CPU-seconds as whole rows, and 26 and 32 as upserts. They settled after 41 and 43 s, against 39 and 54. These are two runs each, on a very busy machine.
-
-**What is left** is in [the manual](../../docs/import.md#a-field-that-the-file-lacks). A row that names every field goes whole, so it erases a field that is both added and filled while its batch is under way. That test is expected to fail. A file that creates its collection goes whole too, or every first load with optional keys would pay for upserts. And the last line of an id must erase what the input's earlier lines gave, which it cannot tell from another feed's value.
+**Cost.** A feed that drops optional keys needs `--clear`, or nulls. With `--clear`, each batch costs a status call. 200,000 rows of 30 words took a node 4.9 and 9.6 CPU-seconds as whole rows, and 26 and 32 as upserts. They settled after 41 and 43 s, against 39 and 54. These are two runs each, on a very busy machine.

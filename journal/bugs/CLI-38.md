@@ -6,7 +6,7 @@
 
 **Cause.** A total was known only by lacking words where the row before it had some. A patch may lack them too, so patches and upserts were not looked at. The rule also missed tables of numbers alone, a line cut short, a last row with an empty title, and any label but an English one.
 
-**Fix.** `TotalLines` adds up each column, which is evidence however the rows are saved. A labelled line without other words is left out if one of its numbers is that sum. If none is, and the line could as well be a patch, the import stops and names it.
+**Fix.** `TotalLines` adds up each column, which is evidence however the rows are saved. A labelled line without other words is left out if one of its numbers is that sum. If none is, and the line could as well be a patch, the import stops and names it. It also stops at a sum under an unknown label, if that line is unlike the rows: it lacks their words, its id lacks their digits, or it is the last line and has only the sum of three or more numbers.
 
 | also weighed | why not |
 | --- | --- |
@@ -15,4 +15,4 @@
 
 **Test.** `TotalLinesTest`. Two of its cases came from importing 193 generated variants of three tables: a label in the last column, and sums with exponents.
 
-**What is left.** A total is still a row if its label is unknown, or if it looks just like one: with words wherever rows have them, or with no sum and either other words or no empty cell. With a known label as its id, it gets a remark.
+**What is left.** A total is still a row if it looks just like one, as in `oak,1`, `ash,2`, `Jumlah,3`. That has the same form as a third product with a stock of 3, so only a refusal of both could catch it. So is one with no sum, and either other words or no empty cell. With a known label as its id, it gets a remark. `aTotalThatLooksJustLikeARowIsNotImported` is expected to fail.

@@ -100,12 +100,12 @@ final class ImportCommand implements Callable<Integer> {
           output.spec.commandLine(),
           "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
     }
-    if (read.keepsOtherFields() && !cleared.isEmpty()) {
+    if (read.keepsOtherFields() && !cleared.isEmpty() && !replace && !DraftName.isDraft(collection)) {
       throw new ParameterException(
           output.spec.commandLine(),
           "--patch or --upsert keeps the other fields, so it takes no --clear");
     }
-    read.cleared = cleared;
+    read.clear(cleared);
     read.declare(definition.fields);
     read.replacing = replace;
     var bar =
@@ -188,7 +188,7 @@ final class ImportCommand implements Callable<Integer> {
     if (existing.isEmpty()) {
       admin.create(collection, definition.with(fields).withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
-      job.created(collection, source, fields);
+      job.created(collection, source);
       if (replacement != null) {
         replacement.begin(fields, fields, definition.shards);
       }
@@ -238,7 +238,7 @@ final class ImportCommand implements Callable<Integer> {
             || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards())) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
-          "%s exists with --shards %d --field %s. Use --replace, or another name"
+          "%s exists with --shards %d --field %s. Use --replace if this input has all its rows, or another name"
               .formatted(collection, status.shards(), DefinitionOptions.format(status.fields())));
     }
     return Optional.of(status.fields());

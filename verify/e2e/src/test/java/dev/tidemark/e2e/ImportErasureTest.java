@@ -2,7 +2,6 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,7 +176,6 @@ class ImportErasureTest {
   }
 
   @Test
-  @KnownBug(id = "CLI-35", fails = "the new field", limit = "import.md#a-field-that-the-file-lacks")
   void soIsOneWhoseFieldIsAddedWhileTheBatchIsUnderWay() throws IOException {
     importBehind(
         file("id,shelf\nbare,top\n"),
@@ -185,6 +183,115 @@ class ImportErasureTest {
         "--field=shelf:keyword");
 
     assertThat(row("bare").has("shelf")).as("the new field").isTrue();
+  }
+
+  @Test
+  void soIsOneInACollectionThatTheFileCreates() throws IOException {
+    cli.ok("drop", shop, "--yes");
+    importBehind(
+        file("id,stock\nbare,7\n"),
+        file("{\"id\":\"bare\",\"title\":\"Ash\"}\n{\"id\":\"other\",\"stock\":1}\n"));
+
+    assertThat(row("bare").path("stock").asInt(0)).isEqualTo(7);
+  }
+
+  @Test
+  void soIsOneOfARepeatedIdWhoseFieldOnlyOtherIdsName() throws IOException {
+    importBehind(
+        file("id,stock\nbare,7\n"),
+        file("{\"id\":\"other\",\"stock\":1}\n" + "{\"id\":\"bare\",\"title\":\"Ash\"}\n".repeat(2)));
+
+    assertThat(row("bare")).hasToString("{\"title\":\"Ash\",\"stock\":7}");
+  }
+
+  @Test
+  void soIsOneThatAnotherFeedWritesToTheSameDraft() throws IOException {
+    String draft = shop + "/nightly";
+    cli.ok("draft", draft);
+    importBehind(draft, file("id,stock\nbare,7\n"), file("id,title\nbare,Ash\n"));
+    cli.ok("publish", draft);
+
+    assertThat(row("bare")).hasToString("{\"title\":\"Ash\",\"stock\":7}");
+  }
+
+  @Test
+  void anUpsertThatAPublishWouldMakeAWholeRowIsRefused() throws IOException {
+    String draft = shop + "/nightly";
+    cli.ok("draft", draft, "--empty");
+    Object[][] inputs = {
+      {file(TITLES), "--upsert"},
+      {file("id,title,stock\nbare,Ash,1\nstocked,Elm,\n"), "--upsert"},
+      {file("id,title,_upsert\nbare,Ash,true\nstocked,Elm,true\n"), "--id=id"}
+    };
+
+    for (Object[] input : inputs) {
+      assertThat(cli.fails("import", shop, input[0], input[1], "--replace"))
+          .contains("in place of --replace", "--clear stock");
+      assertThat(cli.fails("import", draft, input[0], input[1]))
+          .contains("without --empty", "--clear stock");
+    }
+    assertThat(row("stocked")).hasToString("{\"title\":\"Oak\",\"stock\":0}");
+
+    cli.ok("import", shop, file(TITLES), "--replace", "--upsert", "--clear=stock");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+  }
+
+  @Test
+  void anUpsertOfARowThatTheDraftHasKeepsItsValues() throws IOException {
+    String draft = shop + "/nightly";
+    cli.ok("draft", draft);
+    cli.ok("import", draft, file(TITLES), "--upsert");
+    cli.ok("publish", draft);
+
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\",\"stock\":0}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"stock\":1", "\"_delete\":true"})
+  void aLineThatItsRevisionMakesVoidLetsNoOtherErase(String stale) throws IOException {
+    cli.ok("import", shop, file("id,stock,_revision\nstocked,7,5\n"), "--patch");
+    Path rows =
+        file(
+            "{\"id\":\"stocked\",\"_revision\":1,%s}\n".formatted(stale)
+                + "{\"id\":\"stocked\",\"_revision\":9,\"title\":\"Elm\"}\n");
+
+    assertThat(cli.fails("import", shop, rows, "--clear=title")).contains("--clear stock");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Oak\",\"stock\":7}");
+  }
+
+  @Test
+  void clearMatchesAFieldAsAColumnDoes() throws IOException {
+    assertThat(cli.fails("import", shop, file(TITLES), "--clear=stok")).contains("--clear stok names no");
+
+    cli.ok("import", shop, file(TITLES), "--clear=Stock");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<stock/>", "<stock> </stock>", "<stock><![CDATA[]]></stock>"})
+  void anEmptyElementErasesItsField(String stock) throws IOException {
+    String item = "<item><id>%s</id><title>Elm</title>" + stock + "</item>";
+    cli.ok("import", shop, file("<a>" + item.formatted("bare") + item.formatted("stocked") + "</a>"));
+
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--clear=discount", "--id=id"})
+  void aStreamEndsAValueWhoseFieldItAddedInTheSameBatch(String flag) throws Exception {
+    cli.ok("drop", shop, "--yes");
+    Path rows =
+        file(
+            "{\"id\":\"first\",\"note\":1}\n"
+                + lines(11_200, "{\"id\":\"p%d\"}\n")
+                + "{\"id\":\"sale\",\"discount\":5}\n{\"id\":\"sale\"}\n");
+    Process run =
+        Cli.process(dir.resolve("log"), "import", shop, "-", flag, "--url=" + Clusters.shared().url())
+            .redirectInput(rows.toFile())
+            .start();
+
+    assertThat(run.waitFor()).isZero();
+    assertThat(row("sale")).hasToString("{}");
   }
 
   @ParameterizedTest
@@ -249,10 +356,14 @@ class ImportErasureTest {
     assertThat(row("new")).hasToString("{\"title\":\"Ash\"}");
   }
 
-  /** Another feed's rows overtake the catalogue's batch. */
   private void importBehind(Path feed, Path catalogue, String... flags) throws IOException {
+    importBehind(shop, feed, catalogue, flags);
+  }
+
+  /** Another feed's rows overtake the catalogue's batch. */
+  private void importBehind(String target, Path feed, Path catalogue, String... flags) throws IOException {
     Object[] overtaking =
-        Stream.concat(Stream.of("import", shop, feed, "--upsert"), Stream.of(flags)).toArray();
+        Stream.concat(Stream.of("import", target, feed, "--upsert"), Stream.of(flags)).toArray();
     Consumer<String> arrives =
         request -> {
           if (request.endsWith("/rows")) {
@@ -260,7 +371,7 @@ class ImportErasureTest {
           }
         };
     try (var gateway = new Gateway(new Http(Clusters.shared().url()), arrives, (_, _) -> true)) {
-      Cli.OFFLINE.ok("import", shop, catalogue, "--timeout=60", "--url=" + gateway.url());
+      Cli.OFFLINE.ok("import", target, catalogue, "--timeout=60", "--url=" + gateway.url());
     }
   }
 

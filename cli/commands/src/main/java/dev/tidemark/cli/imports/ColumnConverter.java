@@ -156,7 +156,7 @@ final class ColumnConverter {
     if (rounds || Evidence.isCode(text, amount)) {
       throw Checks.bad(
           ("field \"%1$s\" holds numbers, so %2$s would not come back as it is written. For codes,"
-                  + " import with --replace --field %1$s:keyword. If it is a number, pass --field %1$s:%3$s")
+                  + " import all rows with --replace --field %1$s:keyword. If it is a number, pass --field %1$s:%3$s")
               .formatted(field.name(), Checks.quote(text), isDouble ? "double" : "long"));
     }
   }
@@ -202,7 +202,7 @@ final class ColumnConverter {
 
   private Misfit notWhole(String text) {
     return new Misfit(
-        "field \"%s\" is a long, and %s is no whole number. An import with --replace makes it a double"
+        "field \"%s\" is a long, and %s is no whole number. An import of all its rows with --replace makes it a double"
             .formatted(field.name(), Checks.quote(text)));
   }
 }

@@ -17,15 +17,19 @@ final class ColumnSums {
 
   private final double[] sums;
   private final double[] atLastSubtotal;
+  private final long[] terms;
 
   ColumnSums(int columns) {
     sums = new double[columns * MARKS.length()];
     atLastSubtotal = new double[sums.length];
+    terms = new long[sums.length];
   }
 
   void add(List<String> cells) {
     for (int at = 0; at < sums.length; at++) {
-      sums[at] += value(cells, at);
+      double value = value(cells, at);
+      sums[at] += value;
+      terms[at] += value == 0 ? 0 : 1;
     }
   }
 
@@ -38,6 +42,16 @@ final class ColumnSums {
       }
     }
     return false;
+  }
+
+  /** How many numbers other than zero a cell is the sum of. It is 0 if it is not its column's sum. */
+  long termsOf(List<String> cells, int column) {
+    for (int at = column * MARKS.length(); at < (column + 1) * MARKS.length(); at++) {
+      if (isNear(value(cells, at), sums[at])) {
+        return terms[at];
+      }
+    }
+    return 0;
   }
 
   void markSubtotal() {

@@ -100,6 +100,7 @@ final class CsvRows implements RowReader {
       }
       doubts.accept("Line " + line + " is a sum of the others, and is left out.");
     }
+    totals.finish();
     return null;
   }
 

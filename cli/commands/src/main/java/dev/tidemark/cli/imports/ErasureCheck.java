@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  * <p>A row replaces the whole earlier row, so a catalogue without stock erased what the stock feed
  * had written. But leaving a key out is also how JSON ends a discount, and the two inputs can have
  * the same bytes. So the user must say which is meant. See {@code ImportErasureTest}.
+ *
+ * <p>A draft's lines are judged by what its publish will do. An upsert of a row that the draft lacks
+ * is all of that row, and will replace the collection's.
  */
 final class ErasureCheck {
   private static final long MAX_HELD_BYTES = 4 << 20;
@@ -55,7 +58,7 @@ final class ErasureCheck {
 
   /** Judges a whole file, or the first rows of a stream, before any is saved. */
   void compareAhead(CollectionSpec spec) {
-    if (replaced().allMatch(collection -> fieldsAtRisk(collection, source::leavesOut).isEmpty())) {
+    if ((source.keepsOtherFields() && !isPublished()) || replaced().allMatch(collection -> fieldsAtRisk(collection, source::leavesOut).isEmpty())) {
       return;
     }
     if (source.mayRepeatAny()) {
@@ -77,11 +80,9 @@ final class ErasureCheck {
     flush(_ -> {});
   }
 
-  /** Takes the next line of a stream. */
+  /** Takes the next line of an input that is checked as it is saved. */
   void add(Line line, Consumer<Line> onward) {
-    if (!source.keepsOtherFields()) {
-      named.add(line);
-    }
+    named.add(line);
     if (holdIsFullWith(line) || held.size() >= batchRows) {
       flush(onward);
     }
@@ -92,11 +93,9 @@ final class ErasureCheck {
     List<Line> lines = List.copyOf(held);
     held.clear();
     heldBytes = 0;
-    Map<String, Set<String>> stored = valuesAtRisk(lines);
+    Function<Line, Stream<String>> atRisk = valuesAtRisk(lines);
     Function<Line, Stream<String>> erased =
-        line ->
-            stored.getOrDefault(line.id(), Set.of()).stream()
-                .filter(field -> erasesUnasked(line, field));
+        line -> atRisk.apply(line).filter(field -> erasesUnasked(line, field));
     for (Line line : lines) {
       if (erased.apply(line).findAny().isPresent()) {
         throw refusal(line, lines.stream().flatMap(erased).distinct().sorted().toList());
@@ -106,17 +105,37 @@ final class ErasureCheck {
   }
 
   private boolean erasesUnasked(Line line, String field) {
-    return line.leavesOut(field) && !named.names(line.id(), field) && !named.deletes(line.id());
+    return leavesOut(line, field) && !named.surelyReplaces(line.id(), field);
   }
 
-  private static ImportException refusal(Line at, List<String> fields) {
+  private boolean leavesOut(Line line, String field) {
+    return mayReplaceRow(line) && !line.named().contains(field);
+  }
+
+  private boolean mayReplaceRow(Line line) {
+    return isPublished() ? line.makesRow() : line.isWholeRow();
+  }
+
+  private boolean isPublished() {
+    return source.replaces() || DraftName.isDraft(target);
+  }
+
+  private ImportException refusal(Line at, List<String> fields) {
     return new ImportException(
         at.number(),
         ("rows such as %s leave out %s, and would lose their values there, since a row replaces"
-                + " the whole earlier row. To keep them, add the column, or change only the"
-                + " input's own fields with --upsert or --patch. To erase them, pass --clear %s,"
-                + " or --clear '*' if this input is the only source of every field")
-            .formatted(Checks.quote(at.id()), String.join(", ", fields), String.join(",", fields)));
+                + " the whole earlier row. To keep them, put those values in the input, or %s. To"
+                + " erase them, pass --clear %s, or --clear '*' if this input is the only source of"
+                + " every field")
+            .formatted(Checks.quote(at.id()), String.join(", ", fields), wayToKeep(), String.join(",", fields)));
+  }
+
+  private String wayToKeep() {
+    String way = "change only the input's own fields with --upsert or --patch";
+    if (source.replaces()) {
+      return way + " in place of --replace, which also keeps the rows that the input lacks";
+    }
+    return isPublished() ? way + ", in a draft that was made without --empty" : way;
   }
 
   private boolean holdIsFullWith(Line line) {
@@ -125,15 +144,20 @@ final class ErasureCheck {
     return held.size() >= Limits.MAX_IDS || heldBytes >= MAX_HELD_BYTES;
   }
 
-  /** By id, the fields that some line leaves out and in which the stored row has a value. */
-  private Map<String, Set<String>> valuesAtRisk(List<Line> lines) {
-    List<String> ids = lines.stream().filter(Line::isWholeRow).map(Line::id).distinct().toList();
-    Predicate<String> isLeftOut = field -> lines.stream().anyMatch(line -> line.leavesOut(field));
-    var stored = new HashMap<String, Set<String>>();
-    if (!ids.isEmpty()) {
-      replaced().forEach(each -> findValues(each, ids, fieldsAtRisk(each, isLeftOut), stored));
+  /** For each line, those of the fields left out that have a value in a row which it replaces. */
+  private Function<Line, Stream<String>> valuesAtRisk(List<Line> lines) {
+    List<String> ids = lines.stream().filter(this::mayReplaceRow).map(Line::id).distinct().toList();
+    if (ids.isEmpty()) {
+      return _ -> Stream.empty();
     }
-    return stored;
+    Predicate<String> isLeftOut = field -> lines.stream().anyMatch(line -> leavesOut(line, field));
+    List<Map<String, Set<String>>> stored =
+        replaced().map(each -> findValues(each, ids, fieldsAtRisk(each, isLeftOut))).toList();
+    Set<String> inDraft = DraftName.isDraft(target) ? stored.getFirst().keySet() : Set.of();
+    return line ->
+        line.upsert() && inDraft.contains(line.id())
+            ? Stream.empty()
+            : stored.stream().flatMap(byId -> byId.getOrDefault(line.id(), Set.of()).stream());
   }
 
   /** Asked for each look-up, since others add fields and write while an import runs. */
@@ -142,24 +166,22 @@ final class ErasureCheck {
   }
 
   private List<String> fieldsAtRisk(CollectionStatus collection, Predicate<String> isLeftOut) {
-    return collection.fields().stream()
-        .map(Field::name)
-        .filter(field -> !source.clears(field) && isLeftOut.test(field))
+    List<String> fields = collection.fields().stream().map(Field::name).toList();
+    source.cleared().learn(fields);
+    return fields.stream()
+        .filter(field -> !source.cleared().include(field) && isLeftOut.test(field))
         .toList();
   }
 
-  private void findValues(
-      CollectionStatus collection,
-      List<String> ids,
-      List<String> fields,
-      Map<String, Set<String>> found) {
-    if (fields.isEmpty()) {
-      return;
-    }
-    for (Hit hit : fetch(collection, ids, fields)) {
+  /** By id, those of the fields in which the stored row has a value. */
+  private Map<String, Set<String>> findValues(
+      CollectionStatus collection, List<String> ids, List<String> fields) {
+    var found = new HashMap<String, Set<String>>();
+    for (Hit hit : fields.isEmpty() ? List.<Hit>of() : fetch(collection, ids, fields)) {
       Set<String> values = found.computeIfAbsent(hit.id(), _ -> new HashSet<>());
       fields.stream().filter(hit.row().tree()::hasNonNull).forEach(values::add);
     }
+    return found;
   }
 
   /** No filter can ask whether a text or a vector exists, so the values themselves are fetched. */
@@ -170,7 +192,7 @@ final class ErasureCheck {
     } catch (TidemarkException e) {
       if (e.code() != ErrorCode.TOO_LARGE || ids.size() == 1) {
         throw new ImportException(
-            "rows leave out %s, and looking for values that they would erase failed: %s. To erase any, pass --clear %s"
+            "rows leave out %s, and looking for values that they would erase failed: %s. Try again, or to erase any, pass --clear %s"
                 .formatted(String.join(", ", fields), e.getMessage(), String.join(",", fields)),
             e);
       }

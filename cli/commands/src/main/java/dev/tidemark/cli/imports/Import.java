@@ -2,7 +2,6 @@ package dev.tidemark.cli.imports;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.DraftName;
 import dev.tidemark.model.Field;
 import java.util.List;
 import java.util.UUID;
@@ -18,8 +17,7 @@ public final class Import {
   private final NamedById named;
   private final Batches batches;
   private final UnknownIds unknownIds;
-  private @Nullable ErasureCheck streamCheck;
-  private List<String> ownFields = List.of();
+  private @Nullable ErasureCheck check;
 
   public Import(TidemarkClient client, String collection, int batchRows, int parallel) {
     this.client = client;
@@ -40,18 +38,13 @@ public final class Import {
    * only the first rows can be checked now, so the rest are as they come.
    */
   public void keepValuesOf(String existing, RowSource source, CollectionSpec spec) {
-    var check = new ErasureCheck(client, existing, source, named, batchRows);
+    check = new ErasureCheck(client, existing, source, named, batchRows);
     check.compareAhead(spec);
-    streamCheck = source.isStream() ? check : null;
   }
 
   /** Other feeds may join a stream, so its rows are checked even in a collection that it made. */
-  public void created(String made, RowSource source, List<Field> fields) {
-    if (source.isStream()) {
-      streamCheck = new ErasureCheck(client, made, source, named, batchRows);
-    } else {
-      ownFields = namesOf(fields);
-    }
+  public void created(String made, RowSource source) {
+    check = new ErasureCheck(client, made, source, named, batchRows);
   }
 
   private static List<String> namesOf(List<Field> fields) {
@@ -64,7 +57,7 @@ public final class Import {
     if (!source.isStream()) {
       return start;
     }
-    RowSource.Checked all = source.checkToEnd(start, define, line -> check(line, _ -> {}));
+    RowSource.Checked all = source.checkToEnd(start, define, line -> check(source, line, _ -> {}));
     flushCheck(_ -> {});
     return all;
   }
@@ -76,18 +69,17 @@ public final class Import {
       CollectionSpec spec,
       Function<Field, CollectionSpec> addField) {
     batches.expect(checked.rows(), checked.bytes());
-    var unnamed = new UnnamedFields(source, ownFields, named);
-    // A publish carries over what other feeds write meanwhile, so a draft takes rows whole.
-    boolean isDraft = DraftName.isDraft(collection);
+    var unnamed = new UnnamedFields(source, named);
+    boolean upserts = sendsRowsAsUpserts(source);
     Consumer<Line> save =
         line -> {
           if (source.patches()) {
             unknownIds.add(line);
           }
-          if (!isDraft && batches.isBetweenBatches() && !source.keepsOtherFields()) {
-            unnamed.use(namesOf(client.admin().status(collection).fields()));
+          if (upserts && batches.isBetweenBatches() && !source.cleared().areNone()) {
+            unnamed.learn(namesOf(client.admin().status(collection).fields()));
           }
-          batches.add(isDraft ? line : unnamed.keptBy(line));
+          batches.add(upserts ? unnamed.keptBy(line) : line);
         };
     Runnable flush =
         () -> {
@@ -98,23 +90,36 @@ public final class Import {
           }
         };
     try {
-      source.forEach(spec, line -> check(line, save), flush, addField);
+      source.forEach(spec, line -> check(source, line, save), flush, addField);
     } finally {
       flush.run();
     }
   }
 
-  private void check(Line line, Consumer<Line> onward) {
-    if (streamCheck == null) {
-      onward.accept(line);
-    } else {
-      streamCheck.add(line, onward);
+  /** No other feed writes to the draft of --replace, and its publish carries their writes over. */
+  private static boolean sendsRowsAsUpserts(RowSource source) {
+    return !source.keepsOtherFields() && !source.replaces() && !source.cleared().areAll();
+  }
+
+  /**
+   * A file was checked before. But once it has repeated more ids than are remembered, only a look-up
+   * shows that an id's last line would keep a value of its earlier ones.
+   */
+  private void check(RowSource source, Line line, Consumer<Line> onward) {
+    boolean upserts = sendsRowsAsUpserts(source);
+    if (check != null && (source.isStream() || (upserts && named.hasForgotten()))) {
+      check.add(line, onward);
+      return;
     }
+    if (upserts && source.mayRepeat(line.id())) {
+      named.add(line);
+    }
+    onward.accept(line);
   }
 
   private void flushCheck(Consumer<Line> onward) {
-    if (streamCheck != null) {
-      streamCheck.flush(onward);
+    if (check != null) {
+      check.flush(onward);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.cli.imports;
 
+import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import java.util.Set;
 
@@ -7,7 +8,8 @@ import java.util.Set;
  * A checked row, ready to be sent.
  *
  * @param number the line of the input where it starts
- * @param named the fields for which it has a value, a null or an empty cell
+ * @param revised whether it has a revision, which may make it void
+ * @param named the fields that it fills or erases
  * @param json as {@link Row#line} writes it
  */
 @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
@@ -17,6 +19,7 @@ record Line(
     boolean patch,
     boolean upsert,
     boolean delete,
+    boolean revised,
     Set<String> named,
     byte[] json) {
   /** What the record, its id and its array take beside their contents. */
@@ -24,16 +27,16 @@ record Line(
 
   static Line of(long number, Row row, Set<String> named) {
     return new Line(
-        number, row.id(), row.edit().patch(), row.edit().upsert(), row.delete(), named, row.line());
+        number, row.id(), row.edit().patch(), row.edit().upsert(), row.delete(), row.edit().revision() != Edit.NO_REVISION, named, row.line());
   }
 
   boolean isWholeRow() {
     return !patch && !delete;
   }
 
-  /** Whether it erases the field without naming it. */
-  boolean leavesOut(String field) {
-    return isWholeRow() && !named.contains(field);
+  /** Whether it is all of its row, if that does not exist yet. */
+  boolean makesRow() {
+    return isWholeRow() || upsert;
   }
 
   long heapBytes() {

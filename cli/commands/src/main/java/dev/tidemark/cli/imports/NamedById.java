@@ -14,12 +14,13 @@ final class NamedById {
   private static final int MAX_IDS = 1_000_000;
   private static final int BYTES_PER_ID = 256;
 
-  /** The bits after this one are fields. */
+  /** Each field has two bits after this one: that a line names it, and that one surely does. */
   private static final int DELETED = 0;
 
   private final Map<String, Integer> bits = new HashMap<>();
   private final SequencedMap<String, BitSet> byId = new LinkedHashMap<>();
   private final long limit;
+  private boolean hasForgotten;
 
   /** It keeps {@code leastIds} however small the heap is. */
   NamedById(long leastIds) {
@@ -29,14 +30,15 @@ final class NamedById {
 
   void add(Line line) {
     BitSet named = byId.computeIfAbsent(line.id(), _ -> new BitSet());
-    if (line.delete()) {
+    if (!line.delete()) {
+      line.named().forEach(field -> named.set(bitOf(field), bitOf(field) + (line.revised() ? 1 : 2)));
+    } else if (!line.revised()) {
       named.set(DELETED);
-    } else {
-      line.named().forEach(field -> named.set(bitOf(field)));
     }
     byId.putLast(line.id(), named);
     if (byId.size() > limit) {
       byId.pollFirstEntry();
+      hasForgotten = true;
     }
   }
 
@@ -44,8 +46,16 @@ final class NamedById {
     return has(id, bitOf(field));
   }
 
-  boolean deletes(String id) {
-    return has(id, DELETED);
+  /**
+   * Whether some line is sure to replace the stored value. One with an old revision is ignored, and
+   * must not let a later line erase the value unasked ({@code ImportErasureTest}).
+   */
+  boolean surelyReplaces(String id, String field) {
+    return has(id, DELETED) || has(id, bitOf(field) + 1);
+  }
+
+  boolean hasForgotten() {
+    return hasForgotten;
   }
 
   private boolean has(String id, int bit) {
@@ -54,6 +64,6 @@ final class NamedById {
   }
 
   private int bitOf(String field) {
-    return bits.computeIfAbsent(field, _ -> DELETED + 1 + bits.size());
+    return bits.computeIfAbsent(field, _ -> DELETED + 1 + 2 * bits.size());
   }
 }

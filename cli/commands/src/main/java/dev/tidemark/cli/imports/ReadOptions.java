@@ -112,10 +112,10 @@ public final class ReadOptions {
   public boolean replacing;
 
   /** The fields whose values the rows may erase without having a column for them. */
-  public List<String> cleared = List.of();
+  ClearedFields cleared = new ClearedFields(List.of());
 
-  boolean clears(String field) {
-    return cleared.contains(field) || cleared.contains("*");
+  public void clear(List<String> names) {
+    cleared = new ClearedFields(names);
   }
 
   public void declare(List<Field> fields) {

@@ -209,14 +209,18 @@ public final class RowSource implements Closeable {
     return pipe != null;
   }
 
-  /** Whether any whole row that the last check saw leaves out the field. */
+  /** Whether any row or upsert that the last check saw leaves out the field. */
   boolean leavesOut(String field) {
     return named.isLeftOut(field);
   }
 
-  /** Whether a flag lets rows erase the field by leaving it out. */
-  boolean clears(String field) {
-    return options.clears(field);
+  ClearedFields cleared() {
+    return options.cleared;
+  }
+
+  /** Whether its rows go into an empty draft that is theirs alone. */
+  boolean replaces() {
+    return options.replacing;
   }
 
   /** Whether a file that has been checked may have several lines with this id. */

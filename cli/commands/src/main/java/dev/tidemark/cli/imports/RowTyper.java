@@ -57,6 +57,7 @@ final class RowTyper {
     for (Field field : spec.fields()) {
       fields.putIfAbsent(field.name(), new ColumnConverter(field, options, guesses, doubts));
     }
+    options.cleared.learn(fields.keySet());
   }
 
   /** Takes in what a look at more of a stream has shown. */
@@ -103,7 +104,11 @@ final class RowTyper {
         patched.add(id);
       }
       var filled = new HashSet<String>();
-      Row row = parser.row(id, valuesOf(raw, uses, filled));
+      Map<String, Object> values = valuesOf(raw, uses, filled);
+      if (patch && !raw.nullsAreWritten()) {
+        filled.retainAll(values.keySet());
+      }
+      Row row = parser.row(id, values);
       Set<String> named = namedBy(raw, uses, filled);
       if (!patch && !delete) {
         hasWholeRows = true;
@@ -145,9 +150,12 @@ final class RowTyper {
     }
     var unfilled = new LinkedHashSet<>(fields.keySet());
     unfilled.removeAll(filledByWholeRows);
-    unfilled.removeIf(options::clears);
+    unfilled.removeIf(options.cleared::include);
     if (hasWholeRows && !unfilled.isEmpty()) {
       doubts.accept("No column fills " + unfilled + ". A row replaces the whole earlier row.");
+    }
+    for (String name : options.cleared.unmatched()) {
+      doubts.accept("--clear %s names no single one of the fields %s.".formatted(name, fields.keySet()));
     }
     if (totalLine > 0) {
       doubts.accept("Line " + totalLine + " looks like a sum of the others, and counts as a row.");

@@ -16,6 +16,9 @@ import java.util.Set;
  *   <li>If it would be a whole row, and lacks words where rows have had some, it is a total.
  *   <li>Otherwise nothing shows which it is, and the import stops.
  * </ol>
+ *
+ * <p>No list has every label. A line with another is never left out, but it stops the import if it
+ * has a sum and is unlike the rows: see {@link #doubtUnknownLabel}.
  */
 final class TotalLines {
   private static final Set<String> LABELS =
@@ -33,6 +36,10 @@ final class TotalLines {
   private final int idAt;
   private final ColumnSums sums;
   private final boolean[] hadWords;
+  private boolean idsHadDigits = true;
+
+  /** The latest line, if it must be a total should none follow. Otherwise 0. */
+  private long totalIfLast;
 
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
@@ -53,11 +60,75 @@ final class TotalLines {
       sums.markSubtotal();
       return true;
     }
+    doubtUnknownLabel(line, cells);
     sums.add(cells);
+    idsHadDigits &= idAt < cells.size() && hasDigit(cells.get(idAt));
     for (int at = 0; at < Math.min(cells.size(), hadWords.length); at++) {
       hadWords[at] = hadWords[at] || hasLetter(cells.get(at));
     }
     return false;
+  }
+
+  /** To be called after the last line. */
+  void finish() {
+    if (totalIfLast > 0) {
+      throw unknownLabel(totalIfLast);
+    }
+  }
+
+  /**
+   * In a short file 1, 2 and 3 are usual, so a sum alone shows nothing. The id must read as a label,
+   * and the line must lack the rows' words, or be the last and have none ({@code TotalLinesTest}).
+   */
+  private void doubtUnknownLabel(long line, List<String> cells) {
+    totalIfLast = 0;
+    if (options.format != null || idAt >= cells.size() || !mayBeLabel(cells.get(idAt).strip())) {
+      return;
+    }
+    long terms = 0;
+    boolean lacksWords = false;
+    boolean hasOtherWords = false;
+    for (int at = 0; at < columns.size(); at++) {
+      if (isEmpty(cells, at)) {
+        lacksWords |= hadWords[at];
+      } else if (options.obeys(columns.get(at))) {
+        return;
+      } else if (at != idAt && hasWords(cells.get(at))) {
+        hasOtherWords = true;
+      } else if (at != idAt) {
+        terms = Math.max(terms, sums.termsOf(cells, at));
+      }
+    }
+    if (terms < 2) {
+      return;
+    } else if (lacksWords && !hasOtherWords && idsHadDigits) {
+      throw unknownLabel(line);
+    }
+    boolean isUnlikeRows =
+        lacksWords || (hasOtherWords ? idsHadDigits && terms > 2 : idsHadDigits || terms > 2);
+    totalIfLast = isUnlikeRows ? line : 0;
+  }
+
+  /** Such as Jumlah, Σ or Total 2025, and not c or A-17. */
+  private static boolean mayBeLabel(String id) {
+    if (hasDigit(id)) {
+      return id.indexOf(' ') >= 0 && hasLetter(id);
+    }
+    return id.length() > 1 || (id.length() == 1 && id.charAt(0) > 'z');
+  }
+
+  private static ImportException unknownLabel(long line) {
+    return new ImportException(
+        line,
+        "this looks like a line of totals, since one of its numbers is its column's sum. Delete it, or pass --format csv if it is a row");
+  }
+
+  private boolean isEmpty(List<String> cells, int at) {
+    return at >= cells.size() || options.cell(cells.get(at).strip(), false) == null;
+  }
+
+  private static boolean hasDigit(String cell) {
+    return cell.chars().anyMatch(Character::isDigit);
   }
 
   private boolean judge(long line, List<String> cells) {
@@ -69,7 +140,7 @@ final class TotalLines {
     boolean lacksWords = false;
     boolean hasOtherWords = !isLabel(cells.get(labelAt));
     for (int at = 0; at < columns.size(); at++) {
-      if (at >= cells.size() || options.cell(cells.get(at).strip(), false) == null) {
+      if (isEmpty(cells, at)) {
         hasGaps = true;
         lacksWords |= hadWords[at];
       } else if (options.obeys(columns.get(at))) {

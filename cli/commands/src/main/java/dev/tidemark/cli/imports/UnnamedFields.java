@@ -1,60 +1,54 @@
 package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.Json;
-import java.util.HashSet;
-import java.util.List;
+import dev.tidemark.api.Limits;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Sends a row that leaves a field out as an upsert. The {@link ErasureCheck} has found no value
- * there, but another feed may write one before the row's turn ({@code ImportErasureTest}).
+ * Sends a row as an upsert, with a null for each field that it may erase. The {@link ErasureCheck}
+ * has found no value in the others, but another feed may write one before the row's turn, even in a
+ * field that does not exist yet ({@code ImportErasureTest}).
  */
 final class UnnamedFields {
   private final RowSource source;
-  private final List<String> own;
-  private final NamedById streamed;
-  private final Set<String> namedSoFar = new HashSet<>();
-  private List<String> fields = List.of();
+  private final NamedById named;
+  private final Set<String> fields = new LinkedHashSet<>();
 
-  /**
-   * @param own the fields that the import has just made, which no other feed knows of
-   * @param streamed what a stream's lines have named so far
-   */
-  UnnamedFields(RowSource source, List<String> own, NamedById streamed) {
+  UnnamedFields(RowSource source, NamedById named) {
     this.source = source;
-    this.own = own;
-    this.streamed = streamed;
+    this.named = named;
   }
 
-  /** Goes on with the fields that the collection has now. */
-  void use(List<String> latest) {
-    fields = latest;
+  /** Hears of fields that the collection has. */
+  void learn(Collection<String> existing) {
+    if (fields.addAll(existing)) {
+      source.cleared().learn(existing);
+    }
   }
 
   Line keptBy(Line line) {
-    boolean repeats = !source.isStream() && source.mayRepeat(line.id());
-    namedSoFar.addAll(line.named());
-    if (!line.isWholeRow() || fields.stream().allMatch(field -> sets(line, field, repeats))) {
+    learn(line.named());
+    if (!line.isWholeRow()) {
       return line;
     }
     var row = (ObjectNode) Json.MAPPER.readTree(line.json());
     row.put(Columns.PATCH, true).put(Columns.UPSERT, true);
-    Stream.concat(fields.stream(), line.named().stream())
-        .filter(field -> !row.has(field) && sets(line, field, repeats))
-        .forEach(row::putNull);
-    return new Line(line.number(), line.id(), true, true, false, line.named(), Json.write(row));
+    fields.stream().filter(field -> !row.has(field) && sets(line, field)).forEach(row::putNull);
+    byte[] json = Json.write(row);
+    if (json.length > Limits.MAX_ROW_BYTES) {
+      throw new ImportException(
+          line.number(),
+          "as an upsert, this row takes over %d bytes. Shorten it, or pass --clear '*' if this input is the only source of every field"
+              .formatted(Limits.MAX_ROW_BYTES));
+    }
+    return new Line(line.number(), line.id(), true, true, false, line.revised(), line.named(), json);
   }
 
-  /**
-   * The last line of an id wins, so it also erases what the input's earlier ones may have given.
-   */
-  private boolean sets(Line line, String field, boolean repeats) {
-    return line.named().contains(field)
-        || source.clears(field)
-        || own.contains(field)
-        || streamed.names(line.id(), field)
-        || (repeats && namedSoFar.contains(field));
+  /** The last line of an id wins, so it also erases what that id's earlier lines have given. */
+  private boolean sets(Line line, String field) {
+    return line.named().contains(field) || source.cleared().include(field) || named.names(line.id(), field);
   }
 }

@@ -155,7 +155,7 @@ final class XmlRows implements RowReader {
     var row = new RowBuilder();
     var firsts = new HashMap<String, Value>();
     for (Value value : values) {
-      Value first = firsts.computeIfAbsent(value.column(), _ -> value);
+      Value first = value.text().isEmpty() ? value : firsts.computeIfAbsent(value.column(), _ -> value);
       if (!first.written().equals(value.written()) && !first.text().equals(value.text())) {
         throw new ImportException(
             line,
@@ -193,6 +193,8 @@ final class XmlRows implements RowReader {
       values.add(new Value(columnBelow(column, name, whole), whole, in.getAttributeValue(i)));
     }
     int firstInner = values.size();
+    boolean isLeaf = true;
+    boolean isMarkup = depth > 1 && Markup.isFormatting(in.getLocalName());
     boolean onlyMarkup = !column.isEmpty();
     var own = new StringBuilder();
     var all = new StringBuilder();
@@ -203,6 +205,7 @@ final class XmlRows implements RowReader {
         String name = in.getLocalName();
         String whole = writtenBelow(written, in.getName());
         String inner = read(columnBelow(column, in.getName(), whole), whole, depth + 1, values);
+        isLeaf = false;
         onlyMarkup &= Markup.isFormatting(name);
         if (!column.isEmpty()) {
           boolean apart = name.equals("br") || Tag.valueOf(name).isBlock();
@@ -220,6 +223,8 @@ final class XmlRows implements RowReader {
       String text = Markup.withDigitsApart((onlyMarkup ? all : own).toString()).strip();
       values.add(
           column.isEmpty() ? new Value("text", "text", text) : new Value(column, written, text));
+    } else if (isLeaf && !column.isEmpty() && !isMarkup) {
+      values.add(new Value(column, written, ""));
     }
     return all.toString();
   }

@@ -20,9 +20,7 @@
  *
  * <p><b>Erasure.</b> A file is checked for erasures whole, before anything is saved, and so are a
  * stream's first rows. The rest of a stream is checked as it comes. An import into a draft is
- * compared with the collection too. Any line of an id can name a field for it, and a million ids
- * are remembered for that. Without {@code --upsert}, a value that arrives after the check can still
- * be erased if its field is added while the batch is under way, if this import created the
- * collection from a file, or if the input repeats the id and names the field elsewhere.
+ * compared with the collection too. Any line of an id that has no revision can name a field for it,
+ * and a million ids are remembered for that.
  */
 package dev.tidemark.cli.imports;

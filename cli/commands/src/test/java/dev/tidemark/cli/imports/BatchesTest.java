@@ -73,7 +73,7 @@ class BatchesTest {
     var json = new byte[1_023];
     batches.expect(rows, (long) rows * json.length);
     for (int row = 0; row < rows; row++) {
-      batches.add(new Line(row, "p" + row, upserts, upserts, false, Set.of(), json));
+      batches.add(new Line(row, "p" + row, upserts, upserts, false, false, Set.of(), json));
     }
     batches.flush();
     return lengths;

@@ -3,6 +3,7 @@ package dev.tidemark.cli.imports;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,46 @@ class TotalLinesTest extends FilesTest {
         .hasMessageContainingAll("line 4", "totals", "--format csv");
     assertThat(ids(table, "--upsert", "--format=CSV")).containsExactly("a", "b", "Total");
     assertThat(ids(table)).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,stock/a,Oak,4/b,Ash,5/Jumlah,,9",
+        "id,title,stock/a,Oak,4/b,Ash,5/Σ,,9",
+        "id,title,stock/a,Oak,4/b,Ash,5/Total 2025,,9",
+        "id;title;price/a;Oak;4,5/b;Ash;5/Total (EUR);;9,5",
+        "id,title,brand,stock/a,Oak,Elm,4/b,Ash,Elm,5/All,2 products,,9",
+        "id,stock/A-1,4/A-2,5/Σύνολο,9",
+        "id,stock/oak,4/ash,5/elm,7/Kokku,16",
+        "id,title,stock/A-1,Oak,4/A-2,Ash,5/A-3,Elm,7/Ukupno,All products,16",
+        "id,title,stock/A-1,Oak,4/A-2,Ash,5/Tables,,9/B-1,Elm,1"
+      })
+  void aSumUnderAnUnknownLabelStopsTheImport(String table) throws IOException {
+    for (String mode : MODES) {
+      assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("totals", "--format csv");
+      assertThat(ids(table, mode, "--format=CSV")).hasSize(table.split("/", -1).length - 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,stock/oak,1/ash,2/elm,3",
+        "id,title,stock/a,Oak,1/b,Ash,2/c,,3",
+        "id,title,stock/A-1,Oak,1/A-2,Ash,2/A-3,,3",
+        "id,title,stock/oak,Oak,1/ash,Ash,2/elm,,3/fir,Fir,1",
+        "id,title,stock/oak,Oak,1/ash,Ash,2/elm,Elm,3/fir,Fir,6",
+        "id,title,stock/A-1,Oak,4/gift card,,4"
+      })
+  void aRowThatIsASumByChanceIsKept(String table) throws IOException {
+    assertThat(ids(table)).hasSize(table.split("/", -1).length - 1);
+  }
+
+  @Test
+  @KnownBug(id = "CLI-38", fails = "Jumlah")
+  void aTotalThatLooksJustLikeARowIsNotImported() throws IOException {
+    assertThat(ids("id,stock/oak,1/ash,2/Jumlah,3")).doesNotContain("Jumlah");
   }
 
   private List<String> ids(String table, String... flags) throws IOException {
