@@ -80,6 +80,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Upload epochs carry both the sweep and idempotency](receipts-and-epochs.md) †: how long keys and uploads count.
 - [Receipts at the full rate](receipts-at-the-full-rate.md): numbered writes, and users' keys in 18 bytes.
 - [Where a Kafka feeder resumes](kafka-feeder.md): positions in the collections, and a bookmark that may be lost.
+- [How the Kafka feeder shows that it has missed nothing](kafka-feeder-exactness.md): a scan ahead of the writes, and a check of each read.
 - [Small seals in the log](small-seals-in-the-log.md) †: taking the store off a small write's path. See [A small write is an entry in a tail](the-tail.md).
 - [Tails beside drafts](tails-beside-drafts.md): a trail that lags, a draft's writes as lines, and the end of shared seals.
 - [The path of a small seal, hop by hop](the-path-of-a-small-seal.md) †: where its time and CPU go, and what each step gained. See [The hops of a small seal](the-hops-of-a-small-seal.md).

@@ -100,7 +100,10 @@ final class ImportCommand implements Callable<Integer> {
           output.spec.commandLine(),
           "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
     }
-    if (read.keepsOtherFields() && !cleared.isEmpty() && !replace && !DraftName.isDraft(collection)) {
+    if (read.keepsOtherFields()
+        && !cleared.isEmpty()
+        && !replace
+        && !DraftName.isDraft(collection)) {
       throw new ParameterException(
           output.spec.commandLine(),
           "--patch or --upsert keeps the other fields, so it takes no --clear");

@@ -1,6 +1,5 @@
 package dev.tidemark.feeder;
 
-import dev.tidemark.api.Json;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +25,8 @@ record Bookmark(
           (name, first) -> {
             long at = positions.getOrDefault(name, 0L);
             long next = Math.max(at, offset);
-            tracks.put(name, new Track.Stored(first, false, at, at, next, 0, 0, Map.of(), Map.of()));
+            tracks.put(
+                name, new Track.Stored(first, false, at, at, next, 0, 0, Map.of(), Map.of()));
           });
       tracks.keySet().removeIf(name -> !Chunk.isCollection(name));
       return new Bookmark(FORMAT, offset, null, tracks);

@@ -136,7 +136,9 @@ final class CollectionFeed {
       return Optional.empty();
     }
     return Optional.of(
-        switchesTo(track) && !justAsked ? new Ask(name) : new Write(track, track.position(), batch));
+        switchesTo(track) && !justAsked
+            ? new Ask(name)
+            : new Write(track, track.position(), batch));
   }
 
   /**
@@ -147,7 +149,9 @@ final class CollectionFeed {
     return tracks.size() > 1 && !lastWritten().equals(Optional.of(track));
   }
 
-  /** A key that is new or has moved may have older records in a partition that is not scanned yet. */
+  /**
+   * A key that is new or has moved may have older records in a partition that is not scanned yet.
+   */
   private long writableBelow(Track track) {
     Partition partition = track.partition;
     boolean staysHere = tracks.size() == 1 && track.first() < partition.ordered;
@@ -179,7 +183,8 @@ final class CollectionFeed {
 
   private void found(Map<String, Long> positions) {
     ToLongFunction<Track> saved = track -> positions.getOrDefault(track.partition.source, 0L);
-    List<Track> moved = tracks.stream().filter(it -> saved.applyAsLong(it) != it.position()).toList();
+    List<Track> moved =
+        tracks.stream().filter(it -> saved.applyAsLong(it) != it.position()).toList();
     boolean wentBack = moved.stream().anyMatch(it -> saved.applyAsLong(it) < it.position());
     Conflict unexplained = moved.isEmpty() ? conflict : null;
     conflict = null;
@@ -223,7 +228,11 @@ final class CollectionFeed {
                   + " fields that it had. Or, to skip the record, make any write to it with the"
                   + " header 'Tidemark-Source: %s=%d'")
               .formatted(
-                  entry.offset(), track.partition.id, why, track.partition.source, entry.offset() + 1));
+                  entry.offset(),
+                  track.partition.id,
+                  why,
+                  track.partition.source,
+                  entry.offset() + 1));
     } else {
       LOG.warn("Skipped offset {} of {}: {}", entry.offset(), track.partition.source, why);
       track.skip(entry);

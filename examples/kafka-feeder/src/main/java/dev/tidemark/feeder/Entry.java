@@ -13,7 +13,8 @@ import tools.jackson.databind.MappingIterator;
 record Entry(long offset, long timestamp, byte[] lines) {
   /** The rows that it changes, if it can be read. */
   Optional<Set<String>> ids() {
-    try (MappingIterator<JsonNode> each = Json.REPLIES.readerFor(JsonNode.class).readValues(lines)) {
+    try (MappingIterator<JsonNode> each =
+        Json.REPLIES.readerFor(JsonNode.class).readValues(lines)) {
       var ids = new HashSet<String>();
       each.forEachRemaining(line -> ids.add(line.path("id").asString("")));
       return Optional.of(ids);

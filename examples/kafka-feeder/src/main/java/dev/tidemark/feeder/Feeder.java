@@ -70,7 +70,11 @@ public final class Feeder {
       kafka.load(file);
     }
     List<String> urls = List.of(args).subList(3, args.length);
-    var tidemark = TidemarkClient.builder(urls).token(System.getenv("TIDEMARK_TOKEN")).timeout(CALL_TIMEOUT).build();
+    var tidemark =
+        TidemarkClient.builder(urls)
+            .token(System.getenv("TIDEMARK_TOKEN"))
+            .timeout(CALL_TIMEOUT)
+            .build();
     var reader = new TopicReader(kafka, args[0], Files.createDirectories(Path.of(args[2])));
     new Feeder(reader, new SourceWriter(tidemark)).run();
   }
@@ -95,7 +99,8 @@ public final class Feeder {
       looked = System.nanoTime();
       reader.lookAtTopic();
     }
-    for (Track track : reader.scan(active.isEmpty() && !reader.isOrdering() ? IDLE_WAIT : BUSY_WAIT)) {
+    for (Track track :
+        reader.scan(active.isEmpty() && !reader.isOrdering() ? IDLE_WAIT : BUSY_WAIT)) {
       CollectionFeed feed = feeds.computeIfAbsent(track.collection, CollectionFeed::new);
       feed.follow(track);
       active.add(feed);
@@ -158,7 +163,8 @@ public final class Feeder {
               call -> {
                 calls.put(
                     feed,
-                    CompletableFuture.supplyAsync(() -> writer.make(call), Thread::startVirtualThread));
+                    CompletableFuture.supplyAsync(
+                        () -> writer.make(call), Thread::startVirtualThread));
                 active.addLast(feed);
               });
     }

@@ -54,7 +54,8 @@ final class SourceWriter {
         case Write write -> send(write);
       };
     } catch (TidemarkException refusal) {
-      if (refusal.code() == ErrorCode.UNAUTHENTICATED || refusal.code() == ErrorCode.WRONG_CLUSTER) {
+      if (refusal.code() == ErrorCode.UNAUTHENTICATED
+          || refusal.code() == ErrorCode.WRONG_CLUSTER) {
         throw refusal;
       }
       return call instanceof Write write ? judgeWrite(write, refusal) : judgeAsk(call, refusal);

@@ -66,7 +66,8 @@ final class Topic {
   }
 
   /** The latest offsets are also past the records of open transactions. */
-  Future<Map<TopicPartition, Long>> offsets(Collection<TopicPartition> partitions, OffsetSpec which) {
+  Future<Map<TopicPartition, Long>> offsets(
+      Collection<TopicPartition> partitions, OffsetSpec which) {
     return admin
         .listOffsets(partitions.stream().collect(Collectors.toMap(it -> it, _ -> which)))
         .all()

@@ -103,7 +103,18 @@ class CollectionFeedTest {
     byte[] line = ("{\"id\": \"" + id + "\"}\n").repeat(2).getBytes(UTF_8);
     long offset = partition.scanned();
     var record =
-        new ConsumerRecord<>("topic", partition.id.partition(), offset, clock++, TimestampType.CREATE_TIME, 4, line.length, "shop", line, new RecordHeaders(), Optional.empty());
+        new ConsumerRecord<>(
+            "topic",
+            partition.id.partition(),
+            offset,
+            clock++,
+            TimestampType.CREATE_TIME,
+            4,
+            line.length,
+            "shop",
+            line,
+            new RecordHeaders(),
+            Optional.empty());
     var chunk = new Chunk(offset, offset + 1, List.of(record));
     partition.scan(chunk, feed::follow);
     partition.window.offer(chunk, Long.MAX_VALUE);
@@ -111,6 +122,7 @@ class CollectionFeedTest {
   }
 
   private static Partition partition(int number) {
-    return new Partition(new TopicPartition("topic", number), "source-" + number, Path.of("unused"), Bookmark.at(0));
+    return new Partition(
+        new TopicPartition("topic", number), "source-" + number, Path.of("unused"), Bookmark.at(0));
   }
 }

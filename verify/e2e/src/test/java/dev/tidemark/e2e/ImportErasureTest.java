@@ -199,7 +199,9 @@ class ImportErasureTest {
   void soIsOneOfARepeatedIdWhoseFieldOnlyOtherIdsName() throws IOException {
     importBehind(
         file("id,stock\nbare,7\n"),
-        file("{\"id\":\"other\",\"stock\":1}\n" + "{\"id\":\"bare\",\"title\":\"Ash\"}\n".repeat(2)));
+        file(
+            "{\"id\":\"other\",\"stock\":1}\n"
+                + "{\"id\":\"bare\",\"title\":\"Ash\"}\n".repeat(2)));
 
     assertThat(row("bare")).hasToString("{\"title\":\"Ash\",\"stock\":7}");
   }
@@ -261,7 +263,8 @@ class ImportErasureTest {
 
   @Test
   void clearMatchesAFieldAsAColumnDoes() throws IOException {
-    assertThat(cli.fails("import", shop, file(TITLES), "--clear=stok")).contains("--clear stok names no");
+    assertThat(cli.fails("import", shop, file(TITLES), "--clear=stok"))
+        .contains("--clear stok names no");
 
     cli.ok("import", shop, file(TITLES), "--clear=Stock");
     assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
@@ -271,7 +274,8 @@ class ImportErasureTest {
   @ValueSource(strings = {"<stock/>", "<stock> </stock>", "<stock><![CDATA[]]></stock>"})
   void anEmptyElementErasesItsField(String stock) throws IOException {
     String item = "<item><id>%s</id><title>Elm</title>" + stock + "</item>";
-    cli.ok("import", shop, file("<a>" + item.formatted("bare") + item.formatted("stocked") + "</a>"));
+    cli.ok(
+        "import", shop, file("<a>" + item.formatted("bare") + item.formatted("stocked") + "</a>"));
 
     assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
   }
@@ -286,7 +290,8 @@ class ImportErasureTest {
                 + lines(11_200, "{\"id\":\"p%d\"}\n")
                 + "{\"id\":\"sale\",\"discount\":5}\n{\"id\":\"sale\"}\n");
     Process run =
-        Cli.process(dir.resolve("log"), "import", shop, "-", flag, "--url=" + Clusters.shared().url())
+        Cli.process(
+                dir.resolve("log"), "import", shop, "-", flag, "--url=" + Clusters.shared().url())
             .redirectInput(rows.toFile())
             .start();
 
@@ -361,7 +366,8 @@ class ImportErasureTest {
   }
 
   /** Another feed's rows overtake the catalogue's batch. */
-  private void importBehind(String target, Path feed, Path catalogue, String... flags) throws IOException {
+  private void importBehind(String target, Path feed, Path catalogue, String... flags)
+      throws IOException {
     Object[] overtaking =
         Stream.concat(Stream.of("import", target, feed, "--upsert"), Stream.of(flags)).toArray();
     Consumer<String> arrives =

@@ -44,7 +44,9 @@ final class ColumnSums {
     return false;
   }
 
-  /** How many numbers other than zero a cell is the sum of. It is 0 if it is not its column's sum. */
+  /**
+   * How many numbers other than zero a cell is the sum of. It is 0 if it is not its column's sum.
+   */
   long termsOf(List<String> cells, int column) {
     for (int at = column * MARKS.length(); at < (column + 1) * MARKS.length(); at++) {
       if (isNear(value(cells, at), sums[at])) {

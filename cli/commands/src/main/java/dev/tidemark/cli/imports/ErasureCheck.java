@@ -29,8 +29,8 @@ import java.util.stream.Stream;
  * had written. But leaving a key out is also how JSON ends a discount, and the two inputs can have
  * the same bytes. So the user must say which is meant. See {@code ImportErasureTest}.
  *
- * <p>A draft's lines are judged by what its publish will do. An upsert of a row that the draft lacks
- * is all of that row, and will replace the collection's.
+ * <p>A draft's lines are judged by what its publish will do. An upsert of a row that the draft
+ * lacks is all of that row, and will replace the collection's.
  */
 final class ErasureCheck {
   private static final long MAX_HELD_BYTES = 4 << 20;
@@ -58,7 +58,9 @@ final class ErasureCheck {
 
   /** Judges a whole file, or the first rows of a stream, before any is saved. */
   void compareAhead(CollectionSpec spec) {
-    if ((source.keepsOtherFields() && !isPublished()) || replaced().allMatch(collection -> fieldsAtRisk(collection, source::leavesOut).isEmpty())) {
+    if ((source.keepsOtherFields() && !isPublished())
+        || replaced()
+            .allMatch(collection -> fieldsAtRisk(collection, source::leavesOut).isEmpty())) {
       return;
     }
     if (source.mayRepeatAny()) {
@@ -127,7 +129,11 @@ final class ErasureCheck {
                 + " the whole earlier row. To keep them, put those values in the input, or %s. To"
                 + " erase them, pass --clear %s, or --clear '*' if this input is the only source of"
                 + " every field")
-            .formatted(Checks.quote(at.id()), String.join(", ", fields), wayToKeep(), String.join(",", fields)));
+            .formatted(
+                Checks.quote(at.id()),
+                String.join(", ", fields),
+                wayToKeep(),
+                String.join(",", fields)));
   }
 
   private String wayToKeep() {

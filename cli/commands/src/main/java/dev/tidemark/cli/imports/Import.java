@@ -102,8 +102,8 @@ public final class Import {
   }
 
   /**
-   * A file was checked before. But once it has repeated more ids than are remembered, only a look-up
-   * shows that an id's last line would keep a value of its earlier ones.
+   * A file was checked before. But once it has repeated more ids than are remembered, only a
+   * look-up shows that an id's last line would keep a value of its earlier ones.
    */
   private void check(RowSource source, Line line, Consumer<Line> onward) {
     boolean upserts = sendsRowsAsUpserts(source);

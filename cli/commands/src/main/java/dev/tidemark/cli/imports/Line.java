@@ -27,7 +27,14 @@ record Line(
 
   static Line of(long number, Row row, Set<String> named) {
     return new Line(
-        number, row.id(), row.edit().patch(), row.edit().upsert(), row.delete(), row.edit().revision() != Edit.NO_REVISION, named, row.line());
+        number,
+        row.id(),
+        row.edit().patch(),
+        row.edit().upsert(),
+        row.delete(),
+        row.edit().revision() != Edit.NO_REVISION,
+        named,
+        row.line());
   }
 
   boolean isWholeRow() {

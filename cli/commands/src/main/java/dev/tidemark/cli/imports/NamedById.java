@@ -31,7 +31,8 @@ final class NamedById {
   void add(Line line) {
     BitSet named = byId.computeIfAbsent(line.id(), _ -> new BitSet());
     if (!line.delete()) {
-      line.named().forEach(field -> named.set(bitOf(field), bitOf(field) + (line.revised() ? 1 : 2)));
+      line.named()
+          .forEach(field -> named.set(bitOf(field), bitOf(field) + (line.revised() ? 1 : 2)));
     } else if (!line.revised()) {
       named.set(DELETED);
     }

@@ -155,7 +155,8 @@ final class RowTyper {
       doubts.accept("No column fills " + unfilled + ". A row replaces the whole earlier row.");
     }
     for (String name : options.cleared.unmatched()) {
-      doubts.accept("--clear %s names no single one of the fields %s.".formatted(name, fields.keySet()));
+      doubts.accept(
+          "--clear %s names no single one of the fields %s.".formatted(name, fields.keySet()));
     }
     if (totalLine > 0) {
       doubts.accept("Line " + totalLine + " looks like a sum of the others, and counts as a row.");

@@ -77,8 +77,9 @@ final class TotalLines {
   }
 
   /**
-   * In a short file 1, 2 and 3 are usual, so a sum alone shows nothing. The id must read as a label,
-   * and the line must lack the rows' words, or be the last and have none ({@code TotalLinesTest}).
+   * In a short file 1, 2 and 3 are usual, so a sum alone shows nothing. The id must read as a
+   * label, and the line must lack the rows' words, or be the last and have none ({@code
+   * TotalLinesTest}).
    */
   private void doubtUnknownLabel(long line, List<String> cells) {
     totalIfLast = 0;

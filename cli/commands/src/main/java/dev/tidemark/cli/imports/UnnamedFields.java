@@ -44,11 +44,14 @@ final class UnnamedFields {
           "as an upsert, this row takes over %d bytes. Shorten it, or pass --clear '*' if this input is the only source of every field"
               .formatted(Limits.MAX_ROW_BYTES));
     }
-    return new Line(line.number(), line.id(), true, true, false, line.revised(), line.named(), json);
+    return new Line(
+        line.number(), line.id(), true, true, false, line.revised(), line.named(), json);
   }
 
   /** The last line of an id wins, so it also erases what that id's earlier lines have given. */
   private boolean sets(Line line, String field) {
-    return line.named().contains(field) || source.cleared().include(field) || named.names(line.id(), field);
+    return line.named().contains(field)
+        || source.cleared().include(field)
+        || named.names(line.id(), field);
   }
 }

@@ -155,7 +155,8 @@ final class XmlRows implements RowReader {
     var row = new RowBuilder();
     var firsts = new HashMap<String, Value>();
     for (Value value : values) {
-      Value first = value.text().isEmpty() ? value : firsts.computeIfAbsent(value.column(), _ -> value);
+      Value first =
+          value.text().isEmpty() ? value : firsts.computeIfAbsent(value.column(), _ -> value);
       if (!first.written().equals(value.written()) && !first.text().equals(value.text())) {
         throw new ImportException(
             line,

@@ -106,9 +106,9 @@ public final class Demo implements AutoCloseable {
     command.addAll(List.of(Feeder.class.getName(), topic, "kafka.properties", name));
     command.addAll(urls);
     return new ProcessBuilder(command)
-            .directory(dir.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(name + ".log").toFile()));
+        .directory(dir.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(name + ".log").toFile()));
   }
 
   void killFeeders() {

@@ -339,7 +339,8 @@ class KafkaFaultsTest {
     client.admin().checkpoint(shop, "empty");
     scene.expireBelow(0, scene.put(0, shop, "a", 1));
     scene.put(0, shop, "b", 1);
-    client.write(shop, new Batch().put("a", Map.of("n", 1)), new SourcePosition(scene.source(), 1, 0L));
+    client.write(
+        shop, new Batch().put("a", Map.of("n", 1)), new SourcePosition(scene.source(), 1, 0L));
     Files.writeString(
         scene.bookmark(),
         "{\"offset\":2,\"positions\":{\"%1$s\":2},\"firsts\":{\"%1$s\":0}}".formatted(shop));
@@ -371,7 +372,8 @@ class KafkaFaultsTest {
 
   private Producer<String, String> transactional() {
     Producer<String, String> producer =
-        scene.newProducer(Map.of("transactional.id", scene.topic, "transaction.timeout.ms", 600_000));
+        scene.newProducer(
+            Map.of("transactional.id", scene.topic, "transaction.timeout.ms", 600_000));
     producer.initTransactions();
     return producer;
   }
@@ -389,7 +391,8 @@ class KafkaFaultsTest {
 
   private boolean firstRecordIsGone() {
     Map<String, Object> settings = Map.of("bootstrap.servers", broker.address());
-    try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
       var partition = new TopicPartition(scene.topic, 0);
       consumer.assign(List.of(partition));
       consumer.seek(partition, 0);
@@ -404,7 +407,14 @@ class KafkaFaultsTest {
 
   private static String issue(String role, String collections) throws Exception {
     Process command =
-        new ProcessBuilder(LAUNCHER.toString(), "token", "issue", TOKENS, role, "--role=" + role, "--collections=" + collections)
+        new ProcessBuilder(
+                LAUNCHER.toString(),
+                "token",
+                "issue",
+                TOKENS,
+                role,
+                "--role=" + role,
+                "--collections=" + collections)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     String token = command.inputReader().readAllAsString().strip();
