@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.backup.ArchiveRecovery;
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.CollectionRecovery;
+import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
@@ -39,6 +40,25 @@ abstract class BackupCommands implements Callable<Integer> {
   static final class Take extends BackupCommands {
     @Option(names = "--collection", paramLabel = "NAME", description = "Back up only this one.")
     @Nullable String collection;
+
+    @Option(
+        names = "--drop",
+        description =
+            "Then drop that collection, unless it has acknowledged anything that the backup lacks.")
+    boolean drop;
+
+    @Override
+    void run(RemoteCatalog catalog, ObjectStore objects, BackupLocation backup) throws IOException {
+      if (!drop) {
+        super.run(catalog, objects, backup);
+      } else if (collection == null) {
+        throw new ParameterException(spec.commandLine(), "--drop needs --collection");
+      } else {
+        report(
+            new LastBackup(catalog, Checks.collectionName(collection))
+                .takeAndDrop(() -> transfer(catalog, objects, backup, super::copied)));
+      }
+    }
 
     @Override
     Manifest transfer(

@@ -61,7 +61,7 @@ final class CollectionRestore {
                                 collection,
                                 recovery.source().remedy())));
     long begun = System.nanoTime();
-    long id = recovery.restore(saved, name);
+    long id = recovery.restore(saved, name, image, timeMs);
     var summary =
         new Summary(
             name,

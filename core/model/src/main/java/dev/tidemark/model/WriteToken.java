@@ -16,8 +16,20 @@ import java.util.regex.Pattern;
  * @param requestId names the one request that a node is passing on with it, so that the node can
  *     fence that request and leave the call's others. It is 0 in a token that a client holds.
  * @param lent whether that request came without a token, so that the node has supplied this one
+ * @param cell stands for the cell that gave it out, and is 0 for the first. Each cell counts for
+ *     itself, so another's token could pass for a moment after a fence.
  */
-public record WriteToken(long epoch, long revision, long requestId, boolean lent) {
+public record WriteToken(long epoch, long revision, long requestId, boolean lent, int cell) {
+  /** Above every {@link #cell}. */
+  public static final int CELLS = 1_000_000;
+
+  /**
+   * Released clients take only two numbers of 18 digits, so each has half the cell in its top 3.
+   */
+  private static final long TOP = 1_000_000_000_000_000L;
+
+  private static final int HALF = 1_000;
+
   /** Borne by a caller that has no token yet. It is always refused, and so fetches one. */
   public static final WriteToken NONE = new WriteToken(-1, -1);
 
@@ -27,24 +39,31 @@ public record WriteToken(long epoch, long revision, long requestId, boolean lent
   private static final Pattern FORM = Pattern.compile("([0-9]{1,18})\\.([0-9]{1,18})");
 
   public WriteToken(long epoch, long revision) {
-    this(epoch, revision, 0, false);
+    this(epoch, revision, 0);
+  }
+
+  public WriteToken(long epoch, long revision, int cell) {
+    this(epoch, revision, 0, false, cell);
   }
 
   /** The same moment, as a node passes it on for one request. */
   public WriteToken forRequest(long id) {
-    return equals(NONE) ? this : new WriteToken(epoch, revision, id, false);
+    return equals(NONE) ? this : new WriteToken(epoch, revision, id, false, cell);
   }
 
   /** The same moment, as a node passes it on for a request that came without a token. */
   public WriteToken lentTo(long id) {
-    return new WriteToken(epoch, revision, id, true);
+    return new WriteToken(epoch, revision, id, true, cell);
   }
 
   /** Reads what {@link #toString} wrote. */
   public static WriteToken parse(String text) {
     Matcher parts = FORM.matcher(text);
     if (parts.matches()) {
-      return new WriteToken(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
+      long epoch = Long.parseLong(parts.group(1));
+      long revision = Long.parseLong(parts.group(2));
+      return new WriteToken(
+          epoch % TOP, revision % TOP, (int) (epoch / TOP * HALF + revision / TOP));
     }
     if (text.equals("none")) {
       return NONE;
@@ -59,6 +78,8 @@ public record WriteToken(long epoch, long revision, long requestId, boolean lent
 
   @Override
   public String toString() {
-    return equals(NONE) ? "none" : epoch + "." + revision;
+    return equals(NONE)
+        ? "none"
+        : (cell / HALF * TOP + epoch) + "." + (cell % HALF * TOP + revision);
   }
 }

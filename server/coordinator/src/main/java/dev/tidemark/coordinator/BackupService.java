@@ -71,6 +71,8 @@ final class BackupService {
         .serveAnyCluster(RemoteCatalog.EXPORT, (_, at) -> inTurn(() -> export(at)))
         .serveAnyCluster(RemoteCatalog.HOLD, (_, files) -> inbox.call(files))
         .serveAnyCluster(
+            RemoteCatalog.DROP, (_, drop) -> inTurn(smallTurns, () -> steps.drop(drop)))
+        .serveAnyCluster(
             RemoteCatalog.IMPORT,
             (_, part) -> inTurn(() -> take(part, RemoteCatalog.Import.class, this::restore)))
         .serveAnyCluster(

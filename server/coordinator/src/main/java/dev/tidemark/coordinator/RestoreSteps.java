@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.core.catalog.Restore;
@@ -21,6 +22,12 @@ record RestoreSteps(Inbox inbox, CatalogReplica replica, CellFence fence, CellHe
     long base = Restore.base(System.currentTimeMillis());
     return Failures.await(
         inbox.<RestoreStep.Progress>ask((planner, to) -> planner.restore(step, home, base, to)));
+  }
+
+  /** Drops a collection that is to be restored in another cell. It blocks. */
+  boolean drop(RemoteCatalog.Drop drop) {
+    var _ = ask(new Call.Guarded<>(new Call.Drop(drop.collection()), drop.key(), drop.token()));
+    return true;
   }
 
   private Call.@Nullable Home bind(String name) {

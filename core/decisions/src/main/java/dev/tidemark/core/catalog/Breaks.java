@@ -50,14 +50,24 @@ public final class Breaks {
    */
   public static CollectionSpec inherited(Catalog catalog, CollectionSpec spec) {
     return catalog.floor() < LOWEST_BASE
-        ? spec
+        ? spec.withId(lowestId(catalog))
         : spec.withId(catalog.floor()).withLost(new CollectionSpec.Gap(0, catalog.floor()));
   }
 
   /** The id that the next collection gets, as {@link #inherited} has it. */
   public static long nextId(Catalog catalog) {
-    return Math.max(
-        catalog.lastCollectionId() + 1, catalog.floor() < LOWEST_BASE ? 0 : catalog.floor());
+    return Math.max(catalog.lastCollectionId() + 1, lowestId(catalog));
+  }
+
+  /**
+   * A name's ids rise from cell to cell, as its versions do. With its predecessor's id, a
+   * collection would take a delete by filter whose matches were sought in that one ({@code
+   * MovedNameTest}).
+   */
+  private static long lowestId(Catalog catalog) {
+    return catalog.floor() >= LOWEST_BASE || catalog.directory().cells().isPresent()
+        ? catalog.floor()
+        : 0;
   }
 
   /**

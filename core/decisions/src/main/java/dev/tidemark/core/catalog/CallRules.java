@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A call whose key has a receipt is a repeat. It is answered, and changes nothing. If the
  *       receipt is of another body or another collection, the call is refused.
  *   <li>One whose token's epoch has closed is refused, since its receipt may be gone. So is a write
- *       below its {@link WriterWindows writer's floor}.
+ *       below its {@link WriterWindows writer's floor}, and a call that began while its name was in
+ *       another cell.
  *   <li>One whose subject has changed since its token, or whose key has been {@link Fences fenced}
  *       since, is refused. So is every other attempt with that token from now on, and none has a
  *       receipt, so its sender may take a fresh token, but see {@link RecreatedCollections}.
@@ -45,6 +46,9 @@ public final class CallRules {
 
   private static final String ANOTHER_BODY = "this Idempotency-Key was used with another body";
 
+  /** The digest of a file's receipt, which no {@link InheritedKeys} need. */
+  static final long OF_FILE = 1;
+
   private CallRules() {}
 
   /** Whether an earlier attempt carried the call out. If not, it throws unless this one may. */
@@ -60,7 +64,7 @@ public final class CallRules {
     if (missing && call.call() instanceof Call.About && !(call.call() instanceof Call.Drop)) {
       return false;
     }
-    Optional<Receipt> receipt = catalog.receipts().find(key(catalog, call));
+    Optional<Receipt> receipt = find(catalog, call);
     if (call.call() instanceof Call.Switch it
         && bodyIn(catalog, idOf(catalog, it), call)
             .filter(stamp -> !RecreatedCollections.isOfBody(stamp, call.digest()))
@@ -87,7 +91,7 @@ public final class CallRules {
   /** The second receipt of a switch, whose first has its change in place of its digest. */
   public static CatalogRecord.Called body(Catalog catalog, Call.Guarded<?> call) {
     return new CatalogRecord.Called(
-        bodyKey(idOf(catalog, (Call.Switch) call.call()), call),
+        Receipts.key(idOf(catalog, (Call.Switch) call.call()), bodyText(call)),
         List.of(),
         RecreatedCollections.stamp(call.digest(), call.token()),
         Receipts.family(Call.collectionOf(call)));
@@ -95,13 +99,13 @@ public final class CallRules {
 
   private static Optional<Long> bodyIn(Catalog catalog, long id, Call.Guarded<?> call) {
     return call.call() instanceof Call.Switch
-        ? catalog.receipts().find(bodyKey(id, call)).map(Receipt::change)
+        ? catalog.receipts().find(id, bodyText(call)).map(Receipt::change)
         : Optional.empty();
   }
 
-  private static long bodyKey(long id, Call.Guarded<?> call) {
+  private static String bodyText(Call.Guarded<?> call) {
     String path = call.call() instanceof Call.Publish publish ? publish.draft() : "rollback";
-    return Receipts.key(id, "body for " + path + " " + call.key());
+    return "body for " + path + " " + call.key();
   }
 
   private static void requireSameCall(Catalog catalog, Call.Guarded<?> call, Receipt receipt) {
@@ -148,18 +152,26 @@ public final class CallRules {
 
   /** The change that a call saved, if it {@link #isRepeat}. */
   public static Call.Saved savedBy(Catalog catalog, Call.Guarded<?> call) {
-    return new Call.Saved(catalog.receipts().find(key(catalog, call)).orElseThrow().change(), true);
+    return new Call.Saved(find(catalog, call).orElseThrow().change(), true);
   }
 
   /** The key of a switch belongs to its collection, as that of a write does. */
   private static long key(Catalog catalog, Call.Guarded<?> call) {
-    String key = call.key();
-    return switch (call.call()) {
-      case Call.Publish publish ->
-          Receipts.key(idOf(catalog, publish), "call " + publish.draft() + " " + key);
-      case Call.Rollback back ->
-          Receipts.key(idOf(catalog, back), "call to " + back.checkpoint() + " " + key);
-      default -> keyOf(Call.collectionOf(call), key);
+    return call.call() instanceof Call.Switch it
+        ? Receipts.key(idOf(catalog, it), text(it, call.key()))
+        : keyOf(Call.collectionOf(call), call.key());
+  }
+
+  private static Optional<Receipt> find(Catalog catalog, Call.Guarded<?> call) {
+    return call.call() instanceof Call.Switch it
+        ? catalog.receipts().find(idOf(catalog, it), text(it, call.key()))
+        : catalog.receipts().find(key(catalog, call));
+  }
+
+  private static String text(Call.Switch call, String key) {
+    return switch (call) {
+      case Call.Publish publish -> "call " + publish.draft() + " " + key;
+      case Call.Rollback back -> "call to " + back.checkpoint() + " " + key;
     };
   }
 
@@ -262,9 +274,9 @@ public final class CallRules {
   /** The change that saved a write, if one did. If not, it throws unless the write may be saved. */
   public static Optional<Call.Saved> earlier(
       Catalog catalog, CollectionSpec spec, Call.Write write) {
-    Receipt receipt = ofChange(catalog, spec, key(spec.id(), write));
+    Receipt receipt = unlessLost(spec, catalog.receipts().find(spec.id(), text(write)));
     if (receipt == null) {
-      requireAwaited(catalog, write);
+      requireAwaited(catalog, spec.id(), write);
       if (write.token() != null) {
         check(catalog, spec.name(), write, write.token());
         catalog.receipts().requireRoom(spec.name());
@@ -280,9 +292,9 @@ public final class CallRules {
     return Optional.of(new Call.Saved(receipt.change(), true));
   }
 
-  private static void requireAwaited(Catalog catalog, Call.Write write) {
+  private static void requireAwaited(Catalog catalog, long id, Call.Write write) {
     NumberedKey numbered = NumberedKey.parse(write.key());
-    if (numbered != null && catalog.receipts().mayHaveDropped(numbered)) {
+    if (numbered != null && catalog.receipts().mayHaveDropped(id, numbered)) {
       throw new TidemarkException(
           ErrorCode.FORGOTTEN,
           "a later write of this writer has said that this one was over, so the cluster no longer knows whether it was saved; was the writer's process cloned?");
@@ -306,7 +318,7 @@ public final class CallRules {
       return any;
     }
     for (long file : fileKeys(call)) {
-      Receipt receipt = ofChange(catalog, spec, file);
+      Receipt receipt = unlessLost(spec, catalog.receipts().find(file));
       if (receipt != null && writes.isEmpty()) {
         return Optional.of(new Call.Saved(receipt.change(), true));
       } else if (receipt != null) {
@@ -333,8 +345,8 @@ public final class CallRules {
    * A backup may have the receipt of a change that its copy of the collection lacks. A repeat must
    * then save it again, and not be told that it has been ({@code BackupTest}).
    */
-  private static @Nullable Receipt ofChange(Catalog catalog, CollectionSpec spec, long key) {
-    return catalog.receipts().find(key).filter(it -> !spec.hasLost(it.change())).orElse(null);
+  private static @Nullable Receipt unlessLost(CollectionSpec spec, Optional<Receipt> found) {
+    return found.filter(it -> !spec.hasLost(it.change())).orElse(null);
   }
 
   /** Refuses objects that were built for an earlier collection of this name. */
@@ -356,7 +368,7 @@ public final class CallRules {
         spec.name(),
         call.change(),
         fileKeys(call),
-        0,
+        OF_FILE,
         writes,
         Sources.of(call.writes()),
         (call.external() && call.change() instanceof Change.Compact) ? true : null);
@@ -376,11 +388,11 @@ public final class CallRules {
 
   private static CatalogRecord.Write recorded(CollectionSpec spec, Call.Write write) {
     return new CatalogRecord.Write(
-        key(spec.id(), write), stamp(write), NumberedKey.parse(write.key()));
+        Receipts.key(spec.id(), text(write)), stamp(write), NumberedKey.parse(write.key()));
   }
 
-  private static long key(long collectionId, Call.Write write) {
-    return Receipts.key(collectionId, "key " + write.key());
+  private static String text(Call.Write write) {
+    return "key " + write.key();
   }
 
   private static long stamp(Call.Write write) {
@@ -436,12 +448,25 @@ public final class CallRules {
       check(catalog, token, collection, write.key(), List.of(existence(collection)));
     } catch (TidemarkException why) {
       throw RecreatedCollections.refusal(
-          catalog,
-          collection,
-          token,
-          write.digest(),
-          id -> catalog.receipts().find(key(id, write)).map(Receipt::digest),
-          why);
+          catalog, collection, token, write.digest(), id -> stampIn(catalog, id, write), why);
+    }
+  }
+
+  private static Optional<Long> stampIn(Catalog catalog, long id, Call.Write write) {
+    return catalog.receipts().find(id, text(write)).map(Receipt::digest);
+  }
+
+  /**
+   * Refuses a request that saved its write in a collection that has been dropped since. Told only
+   * that there is none, its node would save it again in the name's next cell ({@code
+   * MovedNameTest}).
+   */
+  public static void requireUnsaved(Catalog catalog, String collection, Call.Write write) {
+    if (write.token() != null
+        && catalog.directory().cells().isPresent()
+        && catalog.collection(collection).isEmpty()) {
+      RecreatedCollections.requireUnsaved(
+          catalog, collection, write.token(), write.digest(), id -> stampIn(catalog, id, write));
     }
   }
 
@@ -453,6 +478,14 @@ public final class CallRules {
           ErrorCode.STALE_TOKEN, "send the call again with this write token", now);
     }
     WriteToken token = catalog.revisions().pastBreaks(borne);
+    boolean beganElsewhere = NameGuards.arrivedAt(catalog, collection) > token.revision();
+    // Only the cell that gave a token knows whether an attempt with it took effect. A node lends
+    // only tokens of the cell that it calls.
+    if (!token.lent() && (beganElsewhere || token.cell() != now.cell())) {
+      throw TidemarkException.withToken(
+          ErrorCode.EXPIRED_TOKEN, "the call may have taken effect in another cell", now);
+    }
+
     // A token from the future was given out by another cluster, or by a forgotten cell.
     if (token.epoch() < catalog.uploadFloor()
         || token.epoch() > now.epoch()
@@ -473,7 +506,11 @@ public final class CallRules {
       throw TidemarkException.withToken(
           ErrorCode.FENCED,
           "the attempts with this key have been fenced",
-          new WriteToken(token.epoch(), firstGood));
+          new WriteToken(token.epoch(), firstGood, now.cell()));
+    }
+
+    if (beganElsewhere) {
+      throw stale(catalog, token, collection + " has come to this cell since this call began");
     }
     for (String subject : guards) {
       if (catalog.revisions().of(subject) > token.revision()) {
@@ -484,8 +521,9 @@ public final class CallRules {
 
   /** The epoch stays, as it bounds how long ago the call's first attempt can have been sent. */
   public static TidemarkException stale(Catalog catalog, WriteToken token, String why) {
+    WriteToken now = catalog.token();
     return TidemarkException.withToken(
-        ErrorCode.STALE_TOKEN, why, new WriteToken(token.epoch(), catalog.token().revision()));
+        ErrorCode.STALE_TOKEN, why, new WriteToken(token.epoch(), now.revision(), now.cell()));
   }
 
   private static TidemarkException conflict(String what, long change) {

@@ -1,6 +1,8 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -152,6 +154,8 @@ public final class Catalog {
         receipts.put(new Receipt(key, family, change));
         revisions.mark(subjects, uploadEpoch, floor);
       }
+      case CatalogRecord.KeysInherited r -> receipts.inherited().put(r);
+      case CatalogRecord.ReceiptsAdopted r -> r.receipts().forEach(receipts::adopt);
       case CatalogRecord.NodeSet(Registration node) ->
           nodes.put(node.info().id(), new Registration(node.info(), node.draining(), ++revision));
       case CatalogRecord.NodeForgotten(String node) -> {
@@ -450,7 +454,9 @@ public final class Catalog {
 
   /** The present moment. */
   public WriteToken token() {
-    return new WriteToken(uploadEpoch, revisions.latest());
+    CellId self = directory.cells().map(Cells::self).orElse(CellId.FIRST);
+    return new WriteToken(
+        uploadEpoch, revisions.latest(), level < FeatureLevels.SECOND ? 0 : self.inTokens());
   }
 
   Revisions revisions() {

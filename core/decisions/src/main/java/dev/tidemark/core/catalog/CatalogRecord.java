@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.core.protocol.AgedReceipt;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.SearchUsage;
 import dev.tidemark.model.Change;
@@ -83,6 +84,13 @@ public sealed interface CatalogRecord {
       return new Called(key, subjects, number, family);
     }
   }
+
+  /** Gives a collection that is being restored some of its {@link InheritedKeys}. */
+  record KeysInherited(long id, long formerId, List<AgedReceipt> receipts)
+      implements CatalogRecord {}
+
+  /** Takes over {@link NameGuards} from another cell. */
+  record ReceiptsAdopted(List<AgedReceipt> receipts) implements CatalogRecord {}
 
   /** Makes a draft of the collection that its name says. The catalog gives it its id. */
   record Drafted(CollectionSpec spec, boolean fromCurrent, boolean follows)

@@ -2,6 +2,8 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +16,12 @@ import java.util.stream.Stream;
  */
 public final class Fences {
   /** Marks the latest fence, so that a later token is spared the look-up. */
-  private static final String ANY = "the fences";
+  static final String ANY = "the fences";
+
+  /** A subject takes as much of the heap as so many receipts. */
+  private static final long RECEIPTS_PER_SUBJECT = 16;
+
+  private static final String WITHOUT_TOKEN = "\nwithout a token";
 
   private Fences() {}
 
@@ -25,11 +32,40 @@ public final class Fences {
     catalog.receipts().requireRoom(tenant);
     catalog.receipts().charge(tenant, call.keys().size());
     long firstGood = catalog.token().revision() + 1;
+    long family = family(owner);
     return call.keys().stream()
         .map(
             key ->
-                new CatalogRecord.Called(key(call.collection(), key), List.of(ANY), firstGood, 0))
+                isOfOneRequest(key)
+                    ? new CatalogRecord.Called(key(owner, key), List.of(ANY), firstGood, 0)
+                    : new CatalogRecord.Called(
+                        key(owner, key), subjects(catalog, owner), firstGood, family))
         .toList();
+  }
+
+  /** Such a request goes to no other cell, so its fence is none of the {@link NameGuards}. */
+  private static boolean isOfOneRequest(String key) {
+    return key.contains("\n") && !key.endsWith(WITHOUT_TOKEN);
+  }
+
+  private static List<String> subjects(Catalog catalog, String owner) {
+    if (owner.isEmpty() || catalog.collection(owner).isPresent()) {
+      return List.of(ANY);
+    }
+
+    String kept = NameGuards.keptSubject(owner);
+    if (catalog.revisions().of(kept) == 0
+        && catalog.revisions().subjects() * RECEIPTS_PER_SUBJECT > catalog.receipts().limit()) {
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "the catalog remembers too many names that no collection has; try again later");
+    }
+    return List.of(ANY, kept);
+  }
+
+  /** The digest of the receipts that are a name's fences. */
+  static long family(String owner) {
+    return Receipts.key(0, "fences of " + owner) & Receipt.DIGEST_MASK;
   }
 
   /** What to fence in order to stop one request with a key. No client's key has a line end. */
@@ -43,7 +79,7 @@ public final class Fences {
   }
 
   private static String ofRequestsWithoutToken(String key) {
-    return key + "\nwithout a token";
+    return key + WITHOUT_TOKEN;
   }
 
   /**

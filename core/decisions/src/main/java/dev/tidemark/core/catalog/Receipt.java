@@ -1,5 +1,7 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.protocol.AgedReceipt;
+
 /**
  * What the catalog remembers of a call that took effect.
  *
@@ -15,5 +17,9 @@ public record Receipt(long key, long digest, long change) {
 
   public Receipt {
     digest &= DIGEST_MASK;
+  }
+
+  AgedReceipt aged(int age) {
+    return new AgedReceipt(key, digest, change, age);
   }
 }

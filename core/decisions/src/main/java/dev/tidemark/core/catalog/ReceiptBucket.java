@@ -1,10 +1,12 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.protocol.AgedReceipt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,17 +117,24 @@ public final class ReceiptBucket {
     return null;
   }
 
-  /** No receipt that was put earlier may be younger. */
+  /** The buffer stays in order of age, so one from another catalog may go before others. */
   void put(Receipt receipt, int age) {
     if (buffered == keys.length) {
       keys = Arrays.copyOf(keys, Math.min(2 * buffered + 1, BUFFERED));
       values = Arrays.copyOf(values, VALUES * keys.length);
     }
-    keys[buffered] = receipt.key();
+    int at = buffered;
+    while (at > 0 && ageAt(at - 1) < age) {
+      at--;
+    }
+    System.arraycopy(keys, at, keys, at + 1, buffered - at);
+    System.arraycopy(values, VALUES * at, values, VALUES * (at + 1), VALUES * (buffered - at));
+
+    keys[at] = receipt.key();
     inBuffer.set(bitOf(receipt.key()));
-    values[VALUES * buffered] = receipt.digest();
-    values[VALUES * buffered + 1] = receipt.change();
-    values[VALUES * buffered + 2] = age;
+    values[VALUES * at] = receipt.digest();
+    values[VALUES * at + 1] = receipt.change();
+    values[VALUES * at + 2] = age;
     if (++buffered == BUFFERED) {
       mergeBuffer();
     }
@@ -202,6 +211,19 @@ public final class ReceiptBucket {
     return Stream.concat(
         runs.stream().flatMap(run -> run.unpack(number).stream()),
         IntStream.range(0, buffered).mapToObj(this::receiptAt));
+  }
+
+  /** As {@link Receipts#recent}. */
+  Stream<AgedReceipt> recent(LongPredicate digests) {
+    Stream<AgedReceipt> merged =
+        IntStream.range(0, Math.min(runs.size(), Receipts.RECENT_EPOCHS + 1))
+            .boxed()
+            .flatMap(age -> runs.get(age).withDigest(digests, number).map(it -> it.aged(age)));
+    Stream<AgedReceipt> newest =
+        IntStream.range(0, buffered)
+            .mapToObj(index -> receiptAt(index).aged(ageAt(index)))
+            .filter(it -> it.age() <= Receipts.RECENT_EPOCHS && digests.test(it.digest()));
+    return Stream.concat(merged, newest);
   }
 
   /** A copy that lacks some. */

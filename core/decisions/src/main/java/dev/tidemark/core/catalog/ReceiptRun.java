@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,13 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] bi
     return receipts;
   }
 
+  /** Those with such a digest. It unpacks no others. */
+  Stream<Receipt> withDigest(LongPredicate wanted, int bucket) {
+    return IntStream.range(0, count)
+        .filter(index -> wanted.test(digestAt(index)))
+        .mapToObj(index -> receiptAt(index, bucket));
+  }
+
   void addKeysTo(KeyFilter filter, int bucket) {
     for (int index = 0; index < count; index++) {
       filter.add(wholeKeyAt(index, bucket));
@@ -95,8 +105,12 @@ public record ReceiptRun(int count, long lowestChange, int changeBits, long[] bi
     int at = startOf(index);
     return new Receipt(
         wholeKeyAt(index, bucket),
-        Long.expand(read(at + KEY_BITS, DIGEST_BITS), Receipt.DIGEST_MASK),
+        digestAt(index),
         lowestChange + read(at + KEY_BITS + DIGEST_BITS, changeBits));
+  }
+
+  private long digestAt(int index) {
+    return Long.expand(read(startOf(index) + KEY_BITS, DIGEST_BITS), Receipt.DIGEST_MASK);
   }
 
   private long wholeKeyAt(int index, int bucket) {

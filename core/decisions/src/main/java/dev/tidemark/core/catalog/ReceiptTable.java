@@ -1,8 +1,11 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.protocol.AgedReceipt;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Receipts that stay for {@link Receipts#KEPT_EPOCHS} more epochs, in {@link ReceiptBucket}s. */
@@ -28,14 +31,26 @@ final class ReceiptTable {
   }
 
   void put(Receipt receipt) {
+    put(receipt, 0);
+  }
+
+  void put(AgedReceipt other) {
+    put(new Receipt(other.key(), other.digest(), other.change()), other.age());
+  }
+
+  private void put(Receipt receipt, int age) {
     int number = ReceiptBucket.numberOf(receipt.key());
     ReceiptBucket bucket = buckets[number];
     if (bucket == null) {
       bucket = new ReceiptBucket(number);
       buckets[number] = bucket;
     }
-    bucket.put(receipt, 0);
+    bucket.put(receipt, age);
     size++;
+  }
+
+  Stream<AgedReceipt> recent(LongPredicate digests) {
+    return Arrays.stream(buckets).filter(Objects::nonNull).flatMap(it -> it.recent(digests));
   }
 
   void startEpoch() {

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.protocol.AgedReceipt;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NumberedKey;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,13 +29,20 @@ public final class Receipts {
    */
   public static final int KEPT_EPOCHS = 2 * Catalog.OPEN_EPOCHS;
 
+  /** A retry may yet arrive for a receipt of this age, also by another cell's count of epochs. */
+  static final int RECENT_EPOCHS = Catalog.OPEN_EPOCHS + 2;
+
   /** Past the limit, an epoch has room for one part in so many of it. All add a third, at most. */
   static final int CROWDED_EPOCHS_SHARE = 3 * (KEPT_EPOCHS + 1);
 
   /** All receipts as an immutable value. */
   public record Image(
-      List<ReceiptBucket.Image> table, List<WriterWindows.Image> windows, StagedReceipts staged) {
-    public static final Image EMPTY = new Image(List.of(), List.of(), StagedReceipts.NONE);
+      List<ReceiptBucket.Image> table,
+      List<WriterWindows.Image> windows,
+      StagedReceipts staged,
+      List<InheritedKeys.Image> inherited) {
+    public static final Image EMPTY =
+        new Image(List.of(), List.of(), StagedReceipts.NONE, List.of());
 
     /** Formats 1 to 4 have each epoch's receipts as (key, digest, change), oldest epoch first. */
     @SuppressWarnings("ArrayRecordComponent") // It is only read.
@@ -62,12 +71,14 @@ public final class Receipts {
       return new Image(
           table.stream().map(it -> new ReceiptBucket(it).without(unwanted).image()).toList(),
           windows,
-          staged);
+          staged,
+          inherited);
     }
   }
 
   private final ReceiptTable table;
   private final WriterWindows windows;
+  private final InheritedKeys inherited;
   private StagedReceipts staged;
 
   // Only a planner sets a limit and refuses calls. No image has these three.
@@ -82,10 +93,11 @@ public final class Receipts {
     table = new ReceiptTable(image.table());
     windows = new WriterWindows(table, image.windows());
     staged = image.staged();
+    inherited = new InheritedKeys(image.inherited());
   }
 
   Image image() {
-    return new Image(table.image(), windows.image(), staged);
+    return new Image(table.image(), windows.image(), staged, inherited.image());
   }
 
   public void stage(StagedReceipts more) {
@@ -114,17 +126,46 @@ public final class Receipts {
     return Optional.ofNullable(waiting != null ? waiting : table.find(key));
   }
 
+  /** The receipt of a text in a collection, or in those that it was restored from. */
+  Optional<Receipt> find(long id, String text) {
+    return find(key(id, text)).or(() -> inherited.find(id, text));
+  }
+
+  InheritedKeys inherited() {
+    return inherited;
+  }
+
   public long size() {
-    return table.size() + windows.size();
+    return table.size() + windows.size() + inherited.size();
   }
 
   /** Whether the write may have been saved although it has no receipt. */
-  boolean mayHaveDropped(NumberedKey write) {
-    return write.number() < windows.floorOf(write.writer());
+  boolean mayHaveDropped(long id, NumberedKey write) {
+    return write.number()
+        < Math.max(windows.floorOf(write.writer()), inherited.floorOf(id, write.writer()));
   }
 
   void put(Receipt receipt) {
     table.put(receipt);
+  }
+
+  /** Those in the table that have such a digest, and are worth taking to another catalog. */
+  Stream<AgedReceipt> recent(LongPredicate digests) {
+    return table.recent(digests);
+  }
+
+  /** Moves the windows' receipts and floors to the table, and gives that. */
+  ReceiptTable allInTable() {
+    windows.moveAll();
+    return table;
+  }
+
+  void adopt(AgedReceipt other) {
+    table.put(other);
+  }
+
+  public long limit() {
+    return limit;
   }
 
   /** Also charges the collection for it, less the receipts that it lets go. */
@@ -142,6 +183,7 @@ public final class Receipts {
   void startEpoch() {
     windows.moveAll();
     table.startEpoch();
+    inherited.startEpoch();
     charged.clear();
     chargedInAll = 0;
   }

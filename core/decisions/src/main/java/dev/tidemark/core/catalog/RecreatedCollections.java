@@ -3,9 +3,9 @@ package dev.tidemark.core.catalog;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Keeps a call from taking effect twice when its reply is lost while its collection is dropped and
@@ -50,23 +50,38 @@ final class RecreatedCollections {
         || token.revision() >= CallRules.createdAt(catalog, collection)) {
       return stale;
     }
-    List<Long> stamps =
-        catalog
-            .revisions()
-            .droppedSince(token, collection)
-            .mapToObj(stampIn)
-            .flatMap(Optional::stream)
-            .filter(stamp -> isOfBody(stamp, digest))
-            .toList();
-    String why = "the call may have taken effect in an earlier collection named " + collection;
-    if (token.requestId() != 0
-        && stamps.stream().anyMatch(it -> difference(it, stamp(digest, token)) == 0)) {
-      // A node or a worker has repeated it, which its client cannot know.
-      return new TidemarkException(ErrorCode.UNAVAILABLE, why);
-    }
+    requireUnsaved(catalog, collection, token, digest, stampIn);
     // A client renews an expired token only if no other attempt of its call has borne it.
-    return stamps.isEmpty() || token.lent()
+    return token.lent()
+            || stamps(catalog, collection, token, stampIn).noneMatch(it -> isOfBody(it, digest))
         ? stale
-        : TidemarkException.withToken(ErrorCode.EXPIRED_TOKEN, why, catalog.token());
+        : TidemarkException.withToken(ErrorCode.EXPIRED_TOKEN, why(collection), catalog.token());
+  }
+
+  /** Throws if a node or a worker has repeated this very request, which its client cannot know. */
+  static void requireUnsaved(
+      Catalog catalog,
+      String collection,
+      WriteToken token,
+      long digest,
+      LongFunction<Optional<Long>> stampIn) {
+    if (token.requestId() != 0
+        && stamps(catalog, collection, token, stampIn)
+            .anyMatch(it -> difference(it, stamp(digest, token)) == 0)) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, why(collection));
+    }
+  }
+
+  private static Stream<Long> stamps(
+      Catalog catalog, String collection, WriteToken token, LongFunction<Optional<Long>> stampIn) {
+    return catalog
+        .revisions()
+        .droppedSince(token, collection)
+        .mapToObj(stampIn)
+        .flatMap(Optional::stream);
+  }
+
+  private static String why(String collection) {
+    return "the call may have taken effect in an earlier collection named " + collection;
   }
 }

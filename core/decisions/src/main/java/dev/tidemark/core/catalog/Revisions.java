@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,21 @@ public final class Revisions {
         .mapToLong(Dropped::id);
   }
 
+  Stream<String> droppedNames() {
+    return dropped.stream().map(Dropped::name);
+  }
+
+  /** The rest of each subject that begins so. */
+  Stream<String> subjectsAfter(String prefix) {
+    return marks.keySet().stream()
+        .filter(subject -> subject.startsWith(prefix))
+        .map(subject -> subject.substring(prefix.length()));
+  }
+
+  int subjects() {
+    return marks.size();
+  }
+
   /** Goes on after a break, at which no time passed, from what the catalog had before it. */
   void resume(CatalogImage before, long base) {
     load(before.revisions());
@@ -125,7 +141,7 @@ public final class Revisions {
         epoch = jump.to().epoch() - Math.max(0, jump.epoch() - epoch);
       }
     }
-    return new WriteToken(epoch, token.revision(), token.requestId(), token.lent());
+    return new WriteToken(epoch, token.revision(), token.requestId(), token.lent(), token.cell());
   }
 
   void forgetBefore(long oldestOpenEpoch) {

@@ -132,7 +132,7 @@ public final class WriterWindows {
     byKey.put(receipt.key(), receipt);
   }
 
-  private static long floorKey(String writer) {
+  static long floorKey(String writer) {
     return Receipts.key(0, "floor " + writer);
   }
 }

@@ -145,6 +145,9 @@ final class Calls {
 
   /** The fresh token that a drop is given must be good for it, if nothing is written meanwhile. */
   private boolean isRepeat(Call.Guarded<?> guarded) {
+    if (guarded.call() instanceof Call.Create create && create.home() != null) {
+      membership.receive(create.spec().name(), create.home());
+    }
     try {
       return CallRules.isRepeat(planner.catalog(), guarded);
     } catch (TidemarkException refusal) {
@@ -378,7 +381,10 @@ final class Calls {
     return switch (call) {
       case Call.Submit submit -> submissions.submit(runtimes.get(submit.collection()), submit);
       case Call.Append c -> appends.append(runtimes.get(c.collection()), c);
-      case Call.Admit c -> submissions.admit(runtimes.get(c.collection()), c);
+      case Call.Admit c -> {
+        CallRules.requireUnsaved(planner.catalog(), c.collection(), c.write());
+        yield submissions.admit(runtimes.get(c.collection()), c);
+      }
       case Call.Fence c -> fence(c);
       case Call.OldestUpload _ -> planner.uploads().oldestEpoch();
       case Call.NameEngine c ->

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.RestoreLease;
 import dev.tidemark.core.catalog.SavedCollection;
 import dev.tidemark.core.planner.RestoreStep.Progress;
@@ -16,6 +17,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.function.Function;
@@ -41,7 +43,8 @@ record CollectionRestores(
           switch (step) {
             case RestoreStep.Check(String name, SavedCollection saved) ->
                 withPlan(saved, to, plan -> check(name, saved, plan));
-            case RestoreStep.Begin(String name) -> reply(to, begin(name));
+            case RestoreStep.Begin(String name) -> reply(to, begin(name, home));
+            case RestoreStep.Inherit some -> reply(to, inherit(some));
             case RestoreStep.Renew(String name, long id) -> reply(to, renew(name, id));
             case RestoreStep.Commit(SavedCollection saved) ->
                 withPlan(saved, to, plan -> commit(saved, plan, home, base));
@@ -73,8 +76,9 @@ record CollectionRestores(
     return progress(0, false);
   }
 
-  private Progress begin(String name) {
+  private Progress begin(String name, Call.@Nullable Home home) {
     requireFree(name);
+    membership.admit(home);
     long id = Breaks.nextId(planner.catalog());
     planner.record(new CatalogRecord.RestoreLeased(id));
     return progress(id, false);
@@ -86,6 +90,19 @@ record CollectionRestores(
     }
     planner.record(new CatalogRecord.RestoreLeased(id));
     return progress(id, false);
+  }
+
+  private Progress inherit(RestoreStep.Inherit some) {
+    if (!isDone(some.collection(), some.keys().id())) {
+      Receipts receipts = planner.catalog().receipts();
+      if (receipts.size() + some.left() > receipts.limit()) {
+        throw new TidemarkException(
+            ErrorCode.NO_ROOM,
+            "the coordinators have no room for the collection's recent idempotency keys. Those expire within a quarter of an hour, so try again then, or give every coordinator a larger heap");
+      }
+      planner.record(some.keys());
+    }
+    return progress(some.keys().id(), false);
   }
 
   /** Its own writes are below the gap that the restore has left in its numbers. */
@@ -104,7 +121,7 @@ record CollectionRestores(
     long id = saved.state().spec().id();
     if (!isDone(saved.name(), id)) {
       List<Copy> placed = admit(saved.name(), saved, plan);
-      membership.admit(home);
+      membership.receive(saved.name(), home);
       planner.record(saved.into(planner.catalog(), base));
       CollectionRuntime runtime = runtimes.add(saved.name());
       checkpoints.restored(runtime.state());
@@ -157,7 +174,12 @@ record CollectionRestores(
   }
 
   private Progress progress(long id, boolean searchable) {
-    return new Progress(id, planner.catalog().uploadEpoch(), searchable);
+    boolean inherits = planner.catalog().level() >= FeatureLevels.SECOND;
+    return new Progress(
+        id,
+        planner.catalog().uploadEpoch(),
+        searchable,
+        inherits ? planner.settings().epochMs() : 0);
   }
 
   private static TidemarkException conflict(String why) {

@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.InheritedKeys;
 import dev.tidemark.core.catalog.RestoreLease;
 import dev.tidemark.core.catalog.SavedCollection;
 
@@ -17,6 +19,14 @@ public sealed interface RestoreStep {
   /** Keeps the lease. Once that is used, it only asks for the progress. */
   record Renew(String collection, long id) implements RestoreStep {}
 
+  /**
+   * Gives the new id some of its {@link InheritedKeys}.
+   *
+   * @param left how many there are with those that are yet to come
+   */
+  record Inherit(String collection, CatalogRecord.KeysInherited keys, long left)
+      implements RestoreStep {}
+
   /** Adds the collection. {@code saved} has its new name and id, and its files are in the store. */
   record Commit(SavedCollection saved) implements RestoreStep {
     @Override
@@ -30,6 +40,7 @@ public sealed interface RestoreStep {
    *
    * @param uploadEpoch for the names of new files
    * @param searchable whether every entry serves all its writes
+   * @param epochMs how long an upload epoch lasts, or 0 if the cluster cannot {@link Inherit} yet
    */
-  record Progress(long id, long uploadEpoch, boolean searchable) {}
+  record Progress(long id, long uploadEpoch, boolean searchable, long epochMs) {}
 }

@@ -808,6 +808,13 @@ public sealed interface Call<R> {
    *
    * @param floor above every number that the name can have had in another cell
    * @param revision of the list of cells when it was given
+   * @param keptAt the first cell's revision when the name last left a cell, or was fenced while
+   *     unused. It is 0 if that is long ago.
+   * @param receipts the name's fences, and the receipts of calls about it in other cells
    */
-  record Home(String cell, long floor, long revision) {}
+  record Home(String cell, long floor, long revision, long keptAt, List<AgedReceipt> receipts) {
+    public Home(String cell, long floor, long revision) {
+      this(cell, floor, revision, 0, List.of());
+    }
+  }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.core.protocol;
 
+import dev.tidemark.model.WriteToken;
+
 /**
  * Which cell a catalog is.
  *
@@ -25,6 +27,11 @@ public record CellId(String name, long origin, long generation) {
 
   public boolean isFirst() {
     return name.equals(FIRST.name);
+  }
+
+  /** Its {@link WriteToken#cell}, which a restore keeps. */
+  public int inTokens() {
+    return isFirst() ? 0 : 1 + Math.floorMod(origin, WriteToken.CELLS - 1);
   }
 
   /** Whether this is {@code known}, or was restored from its backup. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param floor above every number of the collections that it has dropped
  * @param names all its collections, if the first cell has asked for them
  * @param tokenRevision that of its latest write token
+ * @param unused comes with {@code names}
  */
 public record CellReport(
     Cells.Member cell,
@@ -26,7 +27,9 @@ public record CellReport(
     long usedBytes,
     long floor,
     @Nullable List<String> names,
-    long tokenRevision) {
+    long tokenRevision,
+    long lastCollectionId,
+    List<UnusedName> unused) {
 
   public static final long PERIOD_MS = 1_000;
 
@@ -39,9 +42,16 @@ public record CellReport(
    */
   public record Following(long group, List<Long> beside, boolean isLeftRunning) {}
 
-  /** Above every number of the names that it has dropped, and every token for a call to them. */
+  /**
+   * A name that no collection has, with the fences and receipts that must go wherever it goes.
+   *
+   * @param tooMany whether those are left out, so that it must stay until they have expired
+   */
+  public record UnusedName(String name, List<AgedReceipt> receipts, boolean tooMany) {}
+
+  /** Above every number and id of the names that it has dropped, and every token for them. */
   public long floorOfFreedNames() {
-    return Math.max(floor, tokenRevision);
+    return Math.max(Math.max(floor, tokenRevision), lastCollectionId + 1);
   }
 
   /** With where its coordinators are, which a planner does not know. */
@@ -57,7 +67,9 @@ public record CellReport(
         usedBytes,
         floor,
         names,
-        tokenRevision);
+        tokenRevision,
+        lastCollectionId,
+        unused);
   }
 
   /** With the news that the first cell which it follows is not the one asked, and runs. */
@@ -73,6 +85,8 @@ public record CellReport(
         usedBytes,
         floor,
         names,
-        tokenRevision);
+        tokenRevision,
+        lastCollectionId,
+        unused);
   }
 }

@@ -131,7 +131,8 @@ class NumberedWritesTest {
         .isEqualTo(WriterWindows.MAX_RECEIPTS);
     all.forEach(
         (key, numbered) ->
-            assertThat(receipts.find(key).isEmpty()).isEqualTo(receipts.mayHaveDropped(numbered)));
+            assertThat(receipts.find(key).isEmpty())
+                .isEqualTo(receipts.mayHaveDropped(1, numbered)));
   }
 
   @ParameterizedTest

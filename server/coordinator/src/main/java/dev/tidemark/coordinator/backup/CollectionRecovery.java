@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.InheritedKeys;
 import dev.tidemark.core.catalog.RestoreLease;
 import dev.tidemark.core.catalog.SavedCollection;
 import dev.tidemark.core.planner.RestoreStep;
@@ -21,9 +24,11 @@ import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Restores one collection into a running cluster, by the {@link RestoreStep}s. It changes nothing
@@ -40,15 +45,24 @@ public record CollectionRecovery(
   /** Hours of copying should not be lost to coordinators that are restarting. */
   private static final Duration COMMIT_PATIENCE = Duration.ofMinutes(2);
 
-  /** Returns the collection's new id, once the catalog has it. */
-  public long restore(SavedCollection saved, String name) throws IOException {
+  /** So many hold the planner up for a few milliseconds. */
+  private static final int RECEIPTS_PER_STEP = 16_384;
+
+  /**
+   * Returns the collection's new id, once the catalog has it.
+   *
+   * @param image that {@code saved} is of, as it was at the Unix time {@code takenAtMs}
+   */
+  public long restore(SavedCollection saved, String name, CatalogImage image, long takenAtMs)
+      throws IOException {
     // A collection that is copied from this cluster's own archive may be compacted meanwhile.
     try (var _ = source instanceof StoreSource ? new FileHold(catalog, saved.objects()) : null) {
-      return checkAndCopy(saved, name);
+      return checkAndCopy(saved, name, image, takenAtMs);
     }
   }
 
-  private long checkAndCopy(SavedCollection saved, String name) throws IOException {
+  private long checkAndCopy(SavedCollection saved, String name, CatalogImage image, long takenAtMs)
+      throws IOException {
     long mark = catalog.image().provenance().store();
     Recovery.requireOwn(catalog, store, new StoreId(catalog.coordinators().group(), mark));
     catalog.upload(new RestoreStep.Check(name, saved), RemoteCatalog.PATIENCE);
@@ -73,9 +87,29 @@ public record CollectionRecovery(
       Runnable renew = () -> isSearchable(name, lease.id());
       var _ = Periodic.schedule(renewals, renew, RENEWAL_MS, RENEWAL_MS, TimeUnit.MILLISECONDS);
       source.requireUndamaged(Transfers.run(files, objects -> copy(objects, names)));
+      if (lease.epochMs() > 0) {
+        long epochs = (System.currentTimeMillis() - takenAtMs) / lease.epochMs();
+        InheritedKeys.of(image, saved.state(), epochs)
+            .forEach(each -> inherit(name, lease.id(), each));
+      }
     }
     commit(renamed);
     return lease.id();
+  }
+
+  private void inherit(String name, long id, InheritedKeys.Legacy legacy) {
+    var left = new AtomicLong(legacy.receipts().get().count());
+    legacy
+        .receipts()
+        .get()
+        .gather(Gatherers.windowFixed(RECEIPTS_PER_STEP))
+        .forEach(
+            some ->
+                catalog.take(
+                    new RestoreStep.Inherit(
+                        name,
+                        new CatalogRecord.KeysInherited(id, legacy.formerId(), some),
+                        left.getAndAdd(-some.size()))));
   }
 
   private boolean isWhole(List<StoredObject> objects) throws IOException {

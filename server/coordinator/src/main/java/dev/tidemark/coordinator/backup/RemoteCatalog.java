@@ -14,6 +14,7 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
@@ -54,6 +55,11 @@ public final class RemoteCatalog implements LiveCatalog {
 
   /** Takes the parts of a packed {@link RestoreStep} that holds a collection. */
   public static final Method<Part, Boolean> LARGE_STEP = Method.of(91, Part.class, Boolean.class);
+
+  public static final Method<Drop, Boolean> DROP = Method.of(97, Drop.class, Boolean.class);
+
+  /** One attempt to drop a collection, as in {@link Call.Guarded}. */
+  public record Drop(String collection, String key, WriteToken token) {}
 
   /** Where a part begins. Its caller draws a number for each transfer. */
   public record Place(long transfer, long offset) {}
@@ -144,6 +150,10 @@ public final class RemoteCatalog implements LiveCatalog {
   public void restore(CatalogImage backup, long base, Source source) {
     byte[] packed = Format.pack(new Import(backup, base, source));
     patiently(() -> upload(leader(), IMPORT, packed));
+  }
+
+  void drop(Drop attempt) {
+    patiently(() -> ask(leader(), DROP, attempt));
   }
 
   RestoreStep.Progress take(RestoreStep step) {

@@ -101,7 +101,25 @@ public final class CellRouter implements HttpService {
                 home,
                 collection,
                 arrival,
-                token -> others.write(home, collection, arrival.key(), rows, token)));
+                token -> others.write(home, collection, arrival.key(), rows, token)),
+        left -> requireUnsaved(left, collection, rows, arrival));
+  }
+
+  /** The attempt that found no collection may have repeated one that was saved before its drop. */
+  private CompletableFuture<?> requireUnsaved(
+      Home left, String collection, Lines rows, Arrival arrival) {
+    var write = new Call.Write(arrival.key(), rows.digest(), WriteToken.FIRST.lentTo(arrival.id()));
+    return ask(left, new Call.Admit(collection, write, 0))
+        .handle(
+            (_, failure) -> {
+              if (failure != null && isNotFound(failure)) {
+                return true;
+              }
+              throw new TidemarkException(
+                  ErrorCode.UNAVAILABLE,
+                  "the write may have been saved before %s left cell %s"
+                      .formatted(collection, left.cell()));
+            });
   }
 
   @Override
@@ -176,10 +194,32 @@ public final class CellRouter implements HttpService {
     if (!(call instanceof Call.About about)) {
       return local.call(call);
     }
-    return route(
-        about.collection(),
-        () -> local.call(call).thenApply(reply -> labelled(call, reply, ownName())),
-        home -> ask(home, call));
+
+    CompletableFuture<R> answer =
+        route(
+            about.collection(),
+            () -> local.call(call).thenApply(reply -> labelled(call, reply, ownName())),
+            home -> ask(home, call));
+    return call instanceof Call.Fence
+        ? ifNotFound(
+            answer, () -> link.cells() == null ? answer : fenceUnused(about.collection(), call))
+        : answer;
+  }
+
+  /**
+   * The first cell gives the fence to every home that it names from now on. A create may be on its
+   * way to the home that it named before, so that is told next ({@code MovedCollectionTest}).
+   */
+  private <R> CompletableFuture<R> fenceUnused(String name, Call<R> fence) {
+    return ifNotFound(
+        naming(FIRST, ask(Home.in(FIRST), fence)),
+        () -> homes.lookUp(name).thenCompose(home -> naming(home.cell(), ask(home, fence))));
+  }
+
+  private static <T> CompletableFuture<T> ifNotFound(
+      CompletableFuture<T> call, Supplier<CompletableFuture<T>> next) {
+    return call.exceptionallyCompose(
+        failure -> isNotFound(failure) ? next.get() : failedFuture(failure));
   }
 
   @Override
@@ -229,9 +269,13 @@ public final class CellRouter implements HttpService {
     String name = create.spec().name();
     var bind = new Call.Bind(name, cell, create.expectedBytes() * create.spec().copies());
     return naming(FIRST, ask(Home.in(FIRST), bind))
-        .thenCompose(
-            home ->
-                naming(home.cell(), changeIn(homes.bound(name, home), create.at(home), arrival)))
+        .handle(
+            (home, failure) ->
+                failure != null
+                    ? refuse(create, arrival, Failures.refusal(failure))
+                    : naming(
+                        home.cell(), changeIn(homes.bound(name, home), create.at(home), arrival)))
+        .thenCompose(created -> created)
         .exceptionallyCompose(
             failure ->
                 Failures.refusal(failure).code() == ErrorCode.BEHIND && wire.nowMs() < deadlineMs
@@ -239,6 +283,31 @@ public final class CellRouter implements HttpService {
                         .completeOnTimeout(true, NAME_RETRY_MS, TimeUnit.MILLISECONDS)
                         .thenCompose(_ -> createAtHome(create, cell, arrival, deadlineMs))
                     : failedFuture(failure));
+  }
+
+  /**
+   * The directory's refusal stands only once the create is fenced, and no twin came before. One
+   * that was held up would otherwise take effect when the name is free ({@code
+   * MovedCollectionTest}).
+   */
+  private CompletableFuture<CollectionStatus> refuse(
+      Call.Create create, Arrival arrival, TidemarkException refusal) {
+    if (!refusal.code().judgesTheCall() || arrival.keyIsPrivate()) {
+      return failedFuture(refusal);
+    }
+
+    String name = create.spec().name();
+    return ifNotFound(
+            call(new Call.Fence(name, List.of(arrival.key()))),
+            () -> CompletableFuture.completedFuture(new Call.Fenced()))
+        .thenCompose(_ -> homes.lookUp(name))
+        .thenCompose(home -> changeIn(home, create, arrival.asQuestion()))
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    isNotFound(failure) || Failures.refusal(failure).code() == ErrorCode.STALE_TOKEN
+                        ? refusal
+                        : failure));
   }
 
   private <R> CompletableFuture<R> ask(Home home, Call<R> call) {
@@ -262,6 +331,15 @@ public final class CellRouter implements HttpService {
       String collection,
       Supplier<CompletableFuture<T>> here,
       Function<Home, CompletableFuture<T>> there) {
+    return route(collection, here, there, _ -> CompletableFuture.completedFuture(true));
+  }
+
+  /** The call goes on from a cell that lacks its collection only if {@code leave} succeeds. */
+  private <T> CompletableFuture<T> route(
+      String collection,
+      Supplier<CompletableFuture<T>> here,
+      Function<Home, CompletableFuture<T>> there,
+      Function<Home, CompletableFuture<?>> leave) {
     Cells cells = link.cells();
     if (cells == null) {
       return directory.holders(collection).isEmpty()
@@ -280,19 +358,24 @@ public final class CellRouter implements HttpService {
     }
     Function<Home, CompletableFuture<T>> send =
         home -> cells.isSelf(home.cell()) ? here.get() : naming(home.cell(), there.apply(home));
-    return homes.find(cells, collection).thenCompose(hint -> follow(collection, hint, send));
+    return homes.find(cells, collection).thenCompose(hint -> follow(collection, hint, send, leave));
   }
 
   /** That a cell lacks the collection is believed only if the directory names that cell. */
   private <T> CompletableFuture<T> follow(
-      String collection, Home hint, Function<Home, CompletableFuture<T>> send) {
+      String collection,
+      Home hint,
+      Function<Home, CompletableFuture<T>> send,
+      Function<Home, CompletableFuture<?>> leave) {
     Function<Throwable, CompletableFuture<T>> check =
         missing ->
             homes
                 .lookUp(collection)
                 .thenCompose(
                     home ->
-                        home.cell().equals(hint.cell()) ? failedFuture(missing) : send.apply(home));
+                        home.cell().equals(hint.cell())
+                            ? failedFuture(missing)
+                            : leave.apply(hint).thenCompose(_ -> send.apply(home)));
     return send.apply(hint)
         .exceptionallyCompose(
             failure -> isNotFound(failure) ? check.apply(failure) : failedFuture(failure));

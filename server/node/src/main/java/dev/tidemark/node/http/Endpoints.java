@@ -273,8 +273,8 @@ final class Endpoints {
     }
     // This node may not have heard yet of the revision that the client has been given.
     WriteToken heard = service.writeToken(request.collection());
-    return reply.with(
-        Headers.WRITE_TOKEN, (heard.revision() >= used.revision() ? heard : used).toString());
+    boolean isLater = heard.cell() == used.cell() && heard.revision() >= used.revision();
+    return reply.with(Headers.WRITE_TOKEN, (isLater ? heard : used).toString());
   }
 
   private Reply withEntries(Reply reply, String collection) {

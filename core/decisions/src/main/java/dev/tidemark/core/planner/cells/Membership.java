@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.cells;
 
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -78,7 +79,9 @@ public final class Membership {
             + planner.catalog().collections().size() * COLLECTION_BYTES,
         planner.catalog().floor(),
         withNames ? names() : null,
-        planner.catalog().token().revision());
+        planner.catalog().token().revision(),
+        planner.catalog().lastCollectionId(),
+        withNames ? NameGuards.unusedNames(planner.catalog()) : List.of());
   }
 
   List<String> names() {
@@ -124,6 +127,20 @@ public final class Membership {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "this cluster has cells, and the node that was asked knows of none");
     }
+  }
+
+  /** Like {@link #admit}, and takes over what has guarded the name so far. */
+  public void receive(String name, Call.@Nullable Home home) {
+    admit(home);
+    if (home != null) {
+      NameGuards.arrival(planner.catalog(), name, home).forEach(planner::record);
+    }
+  }
+
+  /** In the first cell: keeps what the next cell of these names needs from their last. */
+  void release(CellReport from, List<CellReport.UnusedName> names) {
+    raiseFloor(from.floorOfFreedNames());
+    NameGuards.kept(planner.catalog(), names).forEach(planner::record);
   }
 
   /** In the first cell: has each cell that hears of it refuse the homes given so far. */

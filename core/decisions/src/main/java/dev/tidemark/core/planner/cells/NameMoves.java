@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.cells;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a dropped name to another cell.
@@ -30,15 +32,16 @@ final class NameMoves {
    * A name that is wanted elsewhere.
    *
    * @param revision of the list of cells that its old cell must have heard
-   * @param inUse whether the move has failed, which its caller has yet to hear
+   * @param refusal why the move has failed, if it has. Its caller has yet to hear that.
    */
-  private record Move(String from, String to, long revision, long begunAt, boolean inUse) {
-    Move failed() {
-      return new Move(from, to, revision, begunAt, true);
+  private record Move(
+      String from, String to, long revision, long begunAt, @Nullable TidemarkException refusal) {
+    Move failed(TidemarkException why) {
+      return new Move(from, to, revision, begunAt, why);
     }
 
     boolean awaits(CellReport report) {
-      return !inUse && from.equals(report.cell().name()) && report.revision() >= revision;
+      return refusal == null && from.equals(report.cell().name()) && report.revision() >= revision;
     }
   }
 
@@ -62,10 +65,13 @@ final class NameMoves {
     String from = directory.home(name).orElseThrow();
     moves.values().removeIf(move -> planner.now() - move.begunAt() > KEPT_MS);
     Move move = moves.get(name);
-    if (planner.catalog().collection(name).isPresent() || (move != null && move.inUse())) {
+    if (planner.catalog().collection(name).isPresent()) {
       moves.remove(name);
-      throw new TidemarkException(
-          ErrorCode.CONFLICT, "the name %s is in use in cell %s".formatted(name, from));
+      throw inUse(name, from);
+    }
+    if (move != null && move.refusal() != null) {
+      moves.remove(name);
+      throw move.refusal();
     }
     if (move == null) {
       requireEveryName.run();
@@ -78,20 +84,25 @@ final class NameMoves {
     }
   }
 
+  private static TidemarkException inUse(String name, String cell) {
+    return new TidemarkException(
+        ErrorCode.CONFLICT, "the name %s is in use in cell %s".formatted(name, cell));
+  }
+
   private void begin(String name, String from, String to) {
     if (moves.size() >= MAX_MOVES) {
       throw new TidemarkException(ErrorCode.OVERLOADED, "too many names are moving between cells");
     }
     membership.voidHomes();
-    moves.put(name, new Move(from, to, membership.cells().revision(), planner.now(), false));
+    moves.put(name, new Move(from, to, membership.cells().revision(), planner.now(), null));
     if (membership.cells().isSelf(from)) {
-      decide(membership.report(false), membership.names(), membership.cells().clashes());
+      decide(membership.report(true), membership.names(), membership.cells().clashes());
     }
   }
 
   /** The name's present home has been given out, so a collection may be about to take it. */
   void keep(String name) {
-    moves.computeIfPresent(name, (_, move) -> move.failed());
+    moves.computeIfPresent(name, (_, move) -> move.failed(inUse(name, move.from())));
   }
 
   /** Whether this report's names would decide some move. */
@@ -109,10 +120,17 @@ final class NameMoves {
                 return;
               }
               moves.remove(name);
+              CellReport.UnusedName unused =
+                  report.unused().stream()
+                      .filter(it -> it.name().equals(name))
+                      .findAny()
+                      .orElse(new CellReport.UnusedName(name, List.of(), false));
               if (used.contains(name)) {
-                moves.put(name, move.failed());
+                moves.put(name, move.failed(inUse(name, move.from())));
+              } else if (unused.tooMany()) {
+                moves.put(name, move.failed(NameGuards.tooMany(name)));
               } else if (directory.home(name).filter(move.from()::equals).isPresent()) {
-                membership.raiseFloor(report.floorOfFreedNames());
+                membership.release(report, List.of(unused));
                 planner.record(new CatalogRecord.Bound(move.to(), List.of(name)));
               }
             });

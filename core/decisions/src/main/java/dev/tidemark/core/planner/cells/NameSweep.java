@@ -62,14 +62,19 @@ final class NameSweep {
     String cell = report.cell().name();
     var used = new HashSet<>(names);
     membership.cells().clashes().forEach(clash -> used.add(clash.name()));
+    report.unused().stream()
+        .filter(CellReport.UnusedName::tooMany)
+        .forEach(it -> used.add(it.name()));
     List<String> homed = directory.namesIn(cell);
     List<String> kept =
         homed.stream().filter(name -> used.contains(name) || askedFor.contains(name)).toList();
     if (kept.size() < homed.size()) {
-      membership.raiseFloor(
-          report.floorOfFreedNames()); // A name may be given to another cell next.
+
       planner.record(new CatalogRecord.Unbound(cell));
       planner.record(new CatalogRecord.Bound(cell, kept));
+      membership.release(
+          report,
+          report.unused().stream().filter(it -> directory.home(it.name()).isEmpty()).toList());
     }
     unswept.remove(cell);
   }

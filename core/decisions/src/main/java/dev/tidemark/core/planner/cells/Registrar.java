@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.cells;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
@@ -463,7 +464,7 @@ public final class Registrar {
       moves.move(call.collection(), wanted, this::requireEveryName);
     }
     moves.keep(call.collection());
-    return lookUp(call.collection());
+    return NameGuards.with(planner.catalog(), call.collection(), lookUp(call.collection()));
   }
 
   /** The emptiest cell that is up, or the wanted one. */

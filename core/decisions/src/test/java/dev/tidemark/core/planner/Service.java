@@ -1,0 +1,156 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.InheritedKeys;
+import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.CellReport;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Three cells' planners, with what their heartbeats, nodes and commands carry between them. */
+final class Service {
+  static final List<String> CELLS = List.of("first", "east", "west");
+  private static final long BASE = 1L << 40;
+
+  private final Map<String, Rig> rigs = new LinkedHashMap<>();
+
+  /** Each cell is {@code epochsApart} older than the one before it. */
+  Service(int epochsApart) {
+    for (String name : CELLS) {
+      var log = new Catalog();
+      for (int epoch = 0; epoch < rigs.size() * epochsApart; epoch++) {
+        log.replay(new CatalogRecord.EpochStarted());
+      }
+      var rig = new Rig(log);
+      rig.addNodes(1, 1_000 * Rig.MB);
+      if (!rigs.isEmpty()) {
+        rig.call(new Call.Enrol(new CellId(name, rigs.size(), 0)));
+      }
+      rigs.put(name, rig);
+    }
+    beat();
+  }
+
+  Rig cell(String name) {
+    return rigs.get(name);
+  }
+
+  private void beat() {
+    for (String name : CELLS.subList(1, CELLS.size())) {
+      CellReport report = cell(name).call(new Call.ReportCell(name, null, true));
+      Cells heard =
+          cell("first").call(new Call.Join(report.from(group(name)), BASE, group("first")));
+      cell(name).call(new Call.ReportCell(name, heard, false));
+    }
+  }
+
+  private static Coordinators group(String cell) {
+    return new Coordinators(CELLS.indexOf(cell) + 1L, List.of(cell + ":7100"));
+  }
+
+  void passEpochs(int epochs) {
+    for (Rig rig : rigs.values()) {
+      rig.pass(epochs * PlannerSettings.DEFAULTS.epochMs());
+    }
+    beat();
+  }
+
+  Call.Home bind(String name, String wanted) {
+    while (true) {
+      try {
+        return cell("first").call(new Call.Bind(name, wanted, 0));
+      } catch (TidemarkException refusal) {
+        if (refusal.code() != ErrorCode.BEHIND) {
+          throw refusal;
+        }
+        beat();
+      }
+    }
+  }
+
+  Rig homeOf(String name) {
+    return cell(cell("first").call(new Call.LookUp(name)).cell());
+  }
+
+  boolean has(String name) {
+    return rigs.values().stream().anyMatch(rig -> rig.log.collection(name).isPresent());
+  }
+
+  void fence(String name, List<String> keys) {
+    var fence = new Call.Fence(name, keys.stream().flatMap(Fences::ofCaller).toList());
+    if (!has(name)) {
+      unlessNotFound(() -> cell("first").call(fence));
+    }
+    unlessNotFound(() -> homeOf(name).call(fence));
+  }
+
+  private static void unlessNotFound(Runnable call) {
+    try {
+      call.run();
+    } catch (TidemarkException refusal) {
+      if (refusal.code() != ErrorCode.NOT_FOUND) {
+        throw refusal;
+      }
+    }
+  }
+
+  void restore(CatalogImage backup, int epochsSince, String name, String cell) {
+    SavedCollection saved = SavedCollection.of(backup, name).orElseThrow();
+    RestoreStep.Progress lease = take(new RestoreStep.Begin(name), cell);
+    long id = lease.id();
+    for (InheritedKeys.Legacy each : InheritedKeys.of(backup, saved.state(), epochsSince)) {
+      var keys =
+          new CatalogRecord.KeysInherited(id, each.formerId(), each.receipts().get().toList());
+      take(new RestoreStep.Inherit(name, keys, keys.receipts().size()), cell);
+    }
+
+    var files = new LinkedHashMap<String, String>();
+    take(
+        new RestoreStep.Commit(
+            saved.as(
+                name,
+                id,
+                old ->
+                    files.computeIfAbsent(
+                        old,
+                        _ ->
+                            new FileName(id, lease.uploadEpoch(), "r" + files.size()).toString()))),
+        cell);
+  }
+
+  private RestoreStep.Progress take(RestoreStep step, String cell) {
+    var replies = new ArrayList<RestoreStep.Progress>();
+    cell(cell)
+        .planner
+        .restore(
+            step,
+            bind(step.collection(), cell),
+            BASE,
+            new Responder<>() {
+              @Override
+              public void reply(RestoreStep.Progress progress) {
+                replies.add(progress);
+              }
+
+              @Override
+              public void refuse(TidemarkException why) {
+                throw new AssertionError(why);
+              }
+            });
+    cell(cell).settle();
+    return replies.getFirst();
+  }
+}
