@@ -87,7 +87,7 @@ public final class RowBuffer extends AbstractList<SealedRow> implements RandomAc
       lastPage.writeInt(storedRow);
       lastPage.writeVInt(row.mark().kind().code());
       if (row.mark().kind() != RowMark.Kind.PLAIN) {
-        lastPage.writeVLong(row.mark().revision() + 1);
+        lastPage.writeLong(row.mark().revision());
         lastPage.writeVLong(row.mark().epoch());
       }
     } catch (IOException e) {
@@ -118,7 +118,7 @@ public final class RowBuffer extends AbstractList<SealedRow> implements RandomAc
             : null,
         kind == RowMark.Kind.PLAIN
             ? RowMark.PLAIN
-            : new RowMark(kind, in.readVLong() - 1, in.readVLong()),
+            : new RowMark(kind, in.readLong(), in.readVLong()),
         SealedRow.NOTHING);
   }
 
