@@ -38,7 +38,7 @@ public record WriteStep(
    * or an upgrade would change rows that have been served ({@code PatchWorkTest}).
    */
   public enum Bound {
-    /** Not at all: a patch of 0.3.0, or no patch. */
+    /** Not at all: a patch of 0.3.0, one that has been {@link #judged}, or no patch. */
     NONE(0),
     /** As it is printed, with 1.0 for 1: a patch of 0.4.0. */
     PRINTED(2),
@@ -74,6 +74,21 @@ public record WriteStep(
   /** The same write under another number, or in other words. */
   public WriteStep as(long newSeal, byte[] newLine) {
     return new WriteStep(newSeal, mark, deletes, bound, asWritten, newLine);
+  }
+
+  /**
+   * The same write once it is known to take effect. Its condition and the limit on a row's size
+   * have been judged, and judged again on another row they dropped a patch that had been served
+   * ({@code CarriedPatchesTest}).
+   *
+   * @param parsed its line
+   */
+  public WriteStep judged(long newSeal, Row parsed) {
+    byte[] text =
+        parsed.edit().condition().isEmpty()
+            ? line
+            : parsed.with(parsed.edit().withoutCondition()).line();
+    return new WriteStep(newSeal, mark, deletes, Bound.NONE, false, text);
   }
 
   /** The row that holds {@code steps}, which are in order. */

@@ -125,18 +125,7 @@ public final class PatchPruning {
   private void keepTraced() {
     var traced = new TreeSet<>(Comparator.comparingInt(Patch::place));
     traced.addAll(traces.values());
-    traced.forEach(patch -> kept.add(unconditional(patch)));
+    traced.forEach(patch -> kept.add(patch.step().judged(patch.step().seal(), patch.line())));
     traces.clear();
-  }
-
-  /** Its condition and the limit on a row's size held for values that may now be left out. */
-  private static WriteStep unconditional(Patch patch) {
-    Row line = patch.line();
-    byte[] text =
-        line.edit().condition().isEmpty()
-            ? patch.step().line()
-            : line.with(line.edit().withoutCondition()).line();
-    return new WriteStep(
-        patch.step().seal(), patch.step().mark(), false, WriteStep.Bound.NONE, false, text);
   }
 }

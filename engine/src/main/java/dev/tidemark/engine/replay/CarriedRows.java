@@ -2,7 +2,6 @@ package dev.tidemark.engine.replay;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Edit;
-import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.Engine;
@@ -280,8 +279,7 @@ public final class CarriedRows {
   }
 
   private WriteStep unconditional(WriteStep step) {
-    Row line = parser.storedLine(step.line());
-    return step.as(number, line.with(line.edit().withoutCondition()).line());
+    return step.judged(number, parser.storedLine(step.line()));
   }
 
   private RowFields fieldsOf(Entry entry) {
