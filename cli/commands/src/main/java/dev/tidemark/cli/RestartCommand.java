@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -58,13 +59,21 @@ final class RestartCommand extends ClientCommand {
       description = "How long to wait for each step. Default: 1800.")
   int waitSeconds = 1_800;
 
+  private final Set<Process> shells = ConcurrentHashMap.newKeySet();
+
   @Override
   void run(TidemarkClient client) throws IOException, InterruptedException {
     Path dir = means.dir;
     RollingRestart.Restarter restarter = dir == null ? this::execute : server -> askUp(dir, server);
-    List<Server> done =
-        new RollingRestart(client.admin(), restarter, Duration.ofSeconds(waitSeconds), output::note)
-            .run(roles == null ? EnumSet.allOf(Role.class) : roles, release);
+    List<Server> done;
+    try {
+      done =
+          new RollingRestart(
+                  client.admin(), restarter, Duration.ofSeconds(waitSeconds), output::note)
+              .run(roles == null ? EnumSet.allOf(Role.class) : roles, release);
+    } finally {
+      shells.forEach(RestartCommand::end);
+    }
     output.result(
         Map.of("restarted", done.stream().map(Server::name).toList()),
         () -> "Processes restarted: " + done.size() + ".");
@@ -82,6 +91,8 @@ final class RestartCommand extends ClientCommand {
                 "TIDEMARK_ZONE", server.zone(),
                 "TIDEMARK_CELL", server.cell()));
     Process shell = builder.start();
+    shells.add(shell);
+    var _ = shell.onExit().thenAccept(shells::remove);
     shell.getOutputStream().close();
     try (var said = shell.inputReader()) {
       said.lines().forEach(line -> output.note(server.name() + ": " + line));
@@ -91,6 +102,13 @@ final class RestartCommand extends ClientCommand {
           "the command for %s exited with %d, so no more are restarted"
               .formatted(server.name(), shell.exitValue()));
     }
+  }
+
+  /** A command that was given up must not stop its process later, beside another restart. */
+  private static void end(Process shell) {
+    List<ProcessHandle> children = shell.descendants().toList();
+    shell.toHandle().destroy();
+    children.forEach(ProcessHandle::destroy);
   }
 
   private static void askUp(Path dir, Server server) throws IOException {

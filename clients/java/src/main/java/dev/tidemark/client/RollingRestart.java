@@ -14,12 +14,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -62,7 +65,10 @@ public final class RollingRestart {
 
   /** The means to restart a process. Several threads call it at once. */
   public interface Restarter {
-    /** Has it stopped by SIGTERM and started again. This need not wait for either. */
+    /**
+     * Has it stopped by SIGTERM and started again. This need not wait for either, and is
+     * interrupted once the step has taken too long.
+     */
     void restart(Server server) throws IOException, InterruptedException;
   }
 
@@ -122,8 +128,7 @@ public final class RollingRestart {
     var servers = new ArrayList<Server>();
     for (Member process : processes) {
       String name = process.id();
-      String address = process.address();
-      if (address == null) {
+      if (process.incarnation() == null) {
         progress.accept(name + " is not running, and is left as it is.");
         continue;
       }
@@ -135,7 +140,7 @@ public final class RollingRestart {
                   : zones.containsKey(name) ? Role.NODE : Role.WORKER,
               name.substring(0, Math.max(0, slash)),
               name.substring(slash + 1),
-              address.replaceAll("^\\[|]?:\\d+$", ""),
+              hostOf(process),
               zones.getOrDefault(name, "")));
     }
     servers.sort(
@@ -144,6 +149,25 @@ public final class RollingRestart {
             .thenComparing(Server::zone)
             .thenComparing(server -> leaders.contains(server.name())));
     return servers;
+  }
+
+  /** Empty for a process that has yet to say where it listens. */
+  private static String hostOf(Member process) {
+    return Objects.toString(process.address(), "").replaceAll("^\\[|]?:\\d+$", "");
+  }
+
+  /** The same processes once all their hosts are known, and until then none. */
+  private List<Server> located(List<Server> step) {
+    Map<String, Member> now = processes();
+    var found = new ArrayList<Server>();
+    for (Server each : step) {
+      String host = each.host().isEmpty() ? hostOf(find(now, each.name())) : each.host();
+      if (host.isEmpty()) {
+        return List.of();
+      }
+      found.add(new Server(each.role(), each.cell(), each.id(), host, each.zone()));
+    }
+    return found;
   }
 
   private void requireSecondCopies() {
@@ -209,14 +233,17 @@ public final class RollingRestart {
 
   private void restart(List<Server> step, Map<String, Member> before, @Nullable String release)
       throws IOException, InterruptedException {
+    List<Server> located = await(() -> "the address of " + names(step), () -> located(step));
     // One that is silent just now keeps the incarnation last seen, or it would pass for a new one
     // when it wakes.
     processes().values().stream()
         .filter(each -> each.incarnation() != null)
         .forEach(each -> before.put(each.id(), each));
-    callRestarter(step);
+    long startNanos = System.nanoTime();
+    callRestarter(located);
     var away = new ArrayList<>(step);
     await(
+        startNanos,
         () -> names(away) + " to restart and be ready",
         () -> {
           Map<String, Member> now = processes();
@@ -249,9 +276,16 @@ public final class RollingRestart {
     }
     ExecutorService threads = Executors.newCachedThreadPool();
     try {
-      for (Future<Server> call : threads.invokeAll(calls)) {
+      for (Future<Server> call :
+          threads.invokeAll(calls, patience.toMillis(), TimeUnit.MILLISECONDS)) {
         call.get();
       }
+    } catch (CancellationException e) {
+      throw new TidemarkException(
+          ErrorCode.TIMEOUT,
+          "gave up after waiting %d s for %s to restart and be ready (the command has not ended)"
+              .formatted(patience.toSeconds(), names(step)),
+          e);
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
     } finally {
@@ -259,10 +293,14 @@ public final class RollingRestart {
     }
   }
 
-  /** Asks until there are some. The node that it asks may be one that is restarting. */
   private List<Server> await(Supplier<String> what, Supplier<List<Server>> ask)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    return await(System.nanoTime(), what, ask);
+  }
+
+  /** Asks until there are some. The node that it asks may be one that is restarting. */
+  private List<Server> await(long startNanos, Supplier<String> what, Supplier<List<Server>> ask)
+      throws InterruptedException {
     boolean explained = false;
     while (true) {
       String trouble = "";

@@ -80,7 +80,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** The highest base of the clashes that this cell has been part of. */
   private final AtomicLong clashBase = new AtomicLong();
 
-  private final OldDiskCheck oldDisk = new OldDiskCheck();
+  private final OldDiskCheck oldDisk = new OldDiskCheck(replica::restores);
   private volatile boolean failed;
   private volatile boolean stopping;
   private final DataDirectory directory;

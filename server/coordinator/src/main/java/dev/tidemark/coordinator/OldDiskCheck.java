@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * current ({@code OldDiskCheckTest}).
  */
 final class OldDiskCheck {
-  private record Start(long term, long floor, long base, Map<String, Versions> versions) {
+  private record Start(
+      long breaks, long term, long floor, long base, Map<String, Versions> versions) {
     boolean skips(long number, long lastKnown) {
       return number > lastKnown && number < base;
     }
@@ -35,7 +37,17 @@ final class OldDiskCheck {
 
   private final Set<String> greeted = new HashSet<>();
   private final Set<String> reported = new HashSet<>();
+  private final LongSupplier breaks;
   private @Nullable Start start;
+
+  /**
+   * {@code breaks} counts the restores and forced starts, each of which ends the check. The nodes
+   * rightly know what the catalog lacked before one, and would stop a coordinator that had
+   * restarted while empty and was then restored ({@code OldDiskCheckTest}).
+   */
+  OldDiskCheck(LongSupplier breaks) {
+    this.breaks = breaks;
+  }
 
   /** Is given the catalog that a skip is about to be logged on, before any planner speaks. */
   synchronized void begin(CatalogImage catalog, long base) {
@@ -43,7 +55,7 @@ final class OldDiskCheck {
     for (CollectionState it : catalog.collections()) {
       versions.put(it.spec().name(), new Versions(it.served().version(), it.counters().version()));
     }
-    start = new Start(catalog.term(), catalog.floor(), base, versions);
+    start = new Start(breaks.getAsLong(), catalog.term(), catalog.floor(), base, versions);
     greeted.clear();
     reported.clear();
   }
@@ -55,7 +67,7 @@ final class OldDiskCheck {
 
   /** What a node's message shows that the catalog has lost, if anything. */
   synchronized Optional<String> lossShownBy(String node, FromPeer message) {
-    if (start == null) {
+    if (start == null || start.breaks() != breaks.getAsLong()) {
       return Optional.empty();
     }
     if (message instanceof FromPeer.Hello hello

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
@@ -23,6 +24,7 @@ class OldDiskCheckTest {
   private static final long BASE = Restore.base(1_900_000_000_000L);
 
   private final Catalog catalog = new Catalog();
+  private List<LogEntry> sinceTheStart = List.of();
 
   OldDiskCheckTest() {
     catalog.replay(
@@ -67,6 +69,15 @@ class OldDiskCheckTest {
     assertThat(lossShownByANodeWith(BASE + 9, new ReplicaReport.Pin(1, BASE + 9))).isEmpty();
   }
 
+  @Test
+  void norDoesAnyOnceARestoreOrAForcedStartHasReplacedTheCatalog() {
+    for (LogEntry replacing :
+        List.of(new LogEntry.Restored(catalog.image(), BASE, 0, 0), new LogEntry.Forced(BASE))) {
+      sinceTheStart = List.of(replacing);
+      assertThat(lossShownByANodeWith(logged() + 2)).isEmpty();
+    }
+  }
+
   private long logged() {
     return catalog.collection("shop").orElseThrow().counters().version();
   }
@@ -81,8 +92,10 @@ class OldDiskCheckTest {
 
   private Optional<String> lossShownByANodeWith(
       long version, ReplicaReport.@Nullable Pin base, long served) {
-    var check = new OldDiskCheck();
+    var replica = new CatalogReplica(_ -> {});
+    var check = new OldDiskCheck(replica::restores);
     check.begin(catalog.image(), BASE);
+    sinceTheStart.forEach(entry -> assertThat(replica.apply(Format.encode(entry))).isTrue());
     List<SliceId> ready = List.of(new SliceId(ShardSet.of(0), version));
     var holding =
         new ReplicaReport(

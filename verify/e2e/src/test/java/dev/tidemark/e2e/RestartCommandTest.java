@@ -33,6 +33,8 @@ class RestartCommandTest {
           .contains("no route", "exited with 3");
       assertThat(cli.fails("restart", "--exec=true", "--role=worker", "--wait=1"))
           .contains("for w1 to restart and be ready");
+      assertThat(cli.fails("restart", "--exec=sleep 100", "--role=worker", "--wait=1"))
+          .contains("the command has not ended");
       assertThat(
               cli.json(
                       "restart",

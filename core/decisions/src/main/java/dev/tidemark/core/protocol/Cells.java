@@ -164,6 +164,19 @@ public record Cells(
   }
 
   /**
+   * A first cell whose coordinators have lost their disks knows of no node. Its old nodes answer
+   * searches that name a version until the restore, so they stay its gateways (AddresseeTest).
+   */
+  private Member withKnownGateways(Member heard) {
+    return find(heard.name())
+        .filter(_ -> heard.id().isFirst() && heard.gateways().isEmpty())
+        .map(
+            known ->
+                new Member(heard.id(), known.gateways(), heard.awaited(), heard.coordinators()))
+        .orElse(heard);
+  }
+
+  /**
    * Takes over the list of {@code other}, if that is newer. A restore changes who a cell is under
    * its running nodes, which would otherwise refuse every call that is meant for it
    * (AddresseeTest).
@@ -175,7 +188,7 @@ public record Cells(
         ? new Cells(
             restored ? other.self : self,
             newer.revision,
-            newer.all,
+            newer.all.stream().map(this::withKnownGateways).toList(),
             newer.forgotten,
             newer.clashes,
             newer.homesFrom,

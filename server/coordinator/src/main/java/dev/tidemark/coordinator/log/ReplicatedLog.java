@@ -92,6 +92,7 @@ public final class ReplicatedLog implements Closeable {
   private final RaftServer.Division division;
   private final Receiver receiver;
   private final ReadRounds reads;
+  private final ReadRounds beforeStanding;
   private final BlockingCalls blocking = new BlockingCalls();
   private final SyncTimer syncs = new SyncTimer();
   private final Future<?> timing;
@@ -162,6 +163,7 @@ public final class ReplicatedLog implements Closeable {
     receiver = new Receiver(division, machine, roster, gate, blocking);
     handOver = new HandOver(division, roster, apart, receiver);
     reads = new ReadRounds(roster, network, loop, this::leadingTerm);
+    beforeStanding = new ReadRounds(roster, network, loop, division.getInfo()::getCurrentTerm);
     poller = new Poller(roster, gate, apart, witness, this::status, receiver::raiseTermTo);
     watcher = new Watcher(this, machine, directory, division, roster, gate, poller);
     RaftLog log = division.getRaftLog();
@@ -274,12 +276,25 @@ public final class ReplicatedLog implements Closeable {
     return serve(request);
   }
 
+  /**
+   * An heir skips the pre-vote, in every round until it wins. One that nobody heard would raise its
+   * term without end, and depose a healthy leader at its return. So it stands only once a majority
+   * has answered it (HandOverTest).
+   */
+  private CompletableFuture<byte[]> stand(GroupRequest.Raft request) {
+    return beforeStanding
+        .confirm(division.getInfo().getCurrentTerm())
+        .orTimeout(Transport.WRITE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .thenCompose(_ -> blocking.start(() -> receiver.receive(request)));
+  }
+
   CompletableFuture<byte[]> serve(GroupRequest request) {
     try {
       if (closed) {
         throw new IOException("it is stopping");
       }
       return switch (request) {
+        case GroupRequest.Raft raft when raft.kind() == GroupRequest.Kind.STAND -> stand(raft);
         case GroupRequest.Raft raft -> receiver.receive(raft);
         case GroupRequest.Confirm confirm -> receiver.confirm(confirm);
         case GroupRequest.Digest digest -> receiver.digest(digest);

@@ -143,6 +143,26 @@ class HandOverTest {
     }
   }
 
+  @Test
+  void anHeirThatNobodyHearsNeverPassesTheGroupsTerm() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String old = settle(group);
+      String heir = group.others(old).getFirst();
+      String other = group.others(old).getLast();
+      group.slowDisk(other, PATIENCE_MS);
+      group.write(1);
+      group.faults(heir, Set.of("*"), Set.of());
+
+      group.get(old).log.handOver(ReplicatedLog.HAND_OVER_MS).join();
+      group.slowDisk(other, 0);
+
+      await()
+          .during(Duration.ofSeconds(2))
+          .atMost(Duration.ofMillis(PATIENCE_MS))
+          .until(() -> group.get(heir).log.status().term() <= group.get(other).log.status().term());
+    }
+  }
+
   private static String settle(TestGroup group) {
     group.assertNothingLost();
     TestGroup.until(

@@ -30,6 +30,22 @@ class AddresseeTest {
   }
 
   @Test
+  void theFirstCellsNodesStayKnownUntilItsEmptyCoordinatorsHaveOthers() {
+    Cells known = seenFrom("east", 7).updatedFrom(withGateways(2, "n1:1"));
+
+    Cells emptied = known.updatedFrom(withGateways(3));
+    assertThat(emptied.revision()).isEqualTo(3);
+    assertThat(emptied.all()).isEqualTo(known.all());
+    assertThat(emptied.updatedFrom(withGateways(4, "n2:1")).all().getFirst().gateways())
+        .containsExactly("n2:1");
+  }
+
+  private static Cells withGateways(long revision, String... ofFirst) {
+    var first = new Cells.Member(CellId.FIRST, List.of(ofFirst), false);
+    return new Cells(CellId.FIRST, revision, List.of(first));
+  }
+
+  @Test
   void aCellThatARestoreHasReplacedIsNotMeant() {
     var successor = new Cells.Member(new CellId("east", 7, 99), List.of(), false);
     Addressee meant = Addressee.of(new Cells(CellId.FIRST, 2, List.of(successor)), "east");
