@@ -143,6 +143,20 @@ public final class Query {
   }
 
   /**
+   * Whether every match needs its cosine: to be held against {@code min_similarity}, or as one key
+   * of a sort. Beside a blank {@code query}, a vector means what it does without one.
+   */
+  public boolean comparesEveryVector() {
+    return request.vector() != null
+        && !isHybrid()
+        && (vector().minSimilarity() != null || sortsByScoreAndFields());
+  }
+
+  public boolean sortsByScoreAndFields() {
+    return ordering.scoreKey() >= 0 && !ordering.isByScoreAlone();
+  }
+
+  /**
    * How many near rows a hybrid search has, and how many of the best by words it fuses them with.
    */
   public int fusedRows() {
@@ -169,7 +183,9 @@ public final class Query {
   /** The search by vector alone that is a hybrid one's {@link Loosening.Round#NEAREST_PASSING}. */
   public Query forNearestPassing() {
     double nearest = loosening.neighbours().passing().getFirst().similarity();
-    double step = Math.min(Math.floor(nearest * SIMILARITY_STEPS), SIMILARITY_STEPS - 1);
+    double step = Math.min(Math.rint(nearest * SIMILARITY_STEPS), SIMILARITY_STEPS - 1);
+    // Scores are floats, and the one for 0.7 is a little under seven tenths.
+    step -= (float) (step / SIMILARITY_STEPS) > nearest ? 1 : 0;
     double least = Math.max(Math.max(-1, step / SIMILARITY_STEPS), minSimilarity());
     SearchRequest.Builder near =
         request.toBuilder().query(null).boost(null).vector(vector().withMinSimilarity(least));
@@ -180,10 +196,23 @@ public final class Query {
     return Objects.requireNonNull(request.vector());
   }
 
-  /** How many hits each part must bring, of each level. */
+  /** How many hits each part must bring, of each level. Under {@code group_by}, how many groups. */
   public int wanted() {
     int end = request.limit() == 0 ? 0 : request.offset() + request.limit();
-    return isHybrid() && ordering.scoreKey() >= 0 && end > 0 ? Math.max(end, fusedRows()) : end;
+    return fuses() ? Math.max(end, fusedRows()) : end;
+  }
+
+  /**
+   * How many of its best hits each part must also bring, whatever their groups. A row that is its
+   * group's second by words and by vector may be the first once they are fused ({@code
+   * HybridSearchTest}).
+   */
+  public int wantedUngrouped() {
+    return fuses() && request.groupBy() != null ? fusedRows() : 0;
+  }
+
+  private boolean fuses() {
+    return isHybrid() && ordering.scoreKey() >= 0 && request.limit() > 0;
   }
 
   /**

@@ -2,6 +2,8 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +44,8 @@ final class HybridModel {
     if (passing.isEmpty()) {
       return passing;
     }
-    float least = (float) (Math.min(9, Math.floor(10.0 * cosine(passing.getFirst()))) / 10);
+    var shown = new BigDecimal(Float.toString(cosine(passing.getFirst())));
+    float least = Math.min(0.9f, shown.setScale(1, RoundingMode.FLOOR).floatValue());
     return passing.stream().filter(id -> cosine(id) >= least).toList();
   }
 

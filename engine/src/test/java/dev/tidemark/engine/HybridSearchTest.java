@@ -2,21 +2,26 @@ package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Hit;
+import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.VectorQuery;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shopper expects of a search by both words and a vector. */
 class HybridSearchTest extends ShelfTest {
@@ -68,6 +73,67 @@ class HybridSearchTest extends ShelfTest {
     seal(100, "kettle", "north", 0.1);
     seal(100, "tent", "south", 0.9);
     assertThat(search(tents().filter(List.of(Filter.eq("brand", "north")))).total()).isEqualTo(15);
+  }
+
+  @Test
+  void eachGroupIsShownByItsFirstHit() {
+    for (int brand = 0; brand < 30; brand++) {
+      seal(6, "tent b" + brand + " ", "b" + brand, 0.5);
+    }
+    var seen = new HashSet<String>();
+    List<String> firsts =
+        search(tents().limit(180)).hits().stream()
+            .filter(hit -> seen.add(hit.row().tree().get("brand").asString()))
+            .map(Hit::id)
+            .toList();
+    var walked = new ArrayList<Hit>();
+    for (int offset = 0; offset < 30; offset += 5) {
+      walked.addAll(search(tents().groupBy("brand").offset(offset).limit(5)).hits());
+    }
+    assertThat(walked).map(Hit::id).hasSize(30).isEqualTo(firsts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " \t"})
+  void aBlankQueryLeavesTheRankingToTheVector(String blank) {
+    seal(300, "tent", "north", 0.5);
+    seal(300, "shelter", "south", 0.5);
+    Sort score = Sort.desc(Sort.SCORE);
+    Sort brand = Sort.asc("brand");
+    for (List<Sort> sort : List.of(List.of(score), List.of(score, brand), List.of(brand, score))) {
+      for (List<String> without : List.of(List.<String>of(), List.of("steel steel"))) {
+        SearchRequest.Builder request = tents().query(blank).sort(sort).without(without);
+        List<Hit> hits = search(request).hits();
+        request.query(null).vector(TENTS.withMinSimilarity(-1.0));
+        assertThat(hits).as("%s", sort).hasSize(10).isEqualTo(search(request).hits());
+      }
+    }
+  }
+
+  @Test
+  void aRowThatIsExactlyAtTheBoundMatches() {
+    var parser = new RowParser(shelf.spec());
+    var looks = new float[200][4];
+    var rows = new ArrayList<Row>();
+    for (float[] look : looks) {
+      IntStream.range(0, 4).forEach(i -> look[i] = (float) random.nextGaussian());
+      rows.add(parser.row("p" + rows.size(), Map.of("look", look)));
+    }
+    shelf.seal(rows);
+    for (int n = 0; n < looks.length; n++) {
+      VectorQuery own = new VectorQuery("look", looks[n], 0).withMinSimilarity(1.0);
+      assertThat(search(SearchRequest.builder().vector(own)).hits())
+          .extracting(Hit::id, hit -> (double) hit.score())
+          .containsExactly(tuple("p" + n, 1.0));
+    }
+  }
+
+  @Test
+  void aCosineOfSevenTenthsIsNotRoundedDownToSix() {
+    seal(100, "tent", "south", 0.9);
+    seal(5, "kettle", "north", 0.62);
+    shelf.seal(rows("{'id': 'a', 'brand': 'north', 'look': [7, 7, 1, 1]}"));
+    assertThat(search(tents().filter(List.of(Filter.eq("brand", "north")))).total()).isOne();
   }
 
   private static SearchRequest.Builder tents() {

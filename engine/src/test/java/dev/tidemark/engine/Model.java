@@ -252,9 +252,9 @@ final class Model {
 
   static float score(Row row, SearchRequest request) {
     if (request.vector() != null) {
-      float[] a = unit(request.vector().values());
-      float[] b = unit((float[]) row.values().get(request.vector().field()));
-      return (float) dot(a, b);
+      float[] a = request.vector().values();
+      float[] b = (float[]) row.values().get(request.vector().field());
+      return (float) (dot(a, b) / Math.sqrt(dot(a, a)) / Math.sqrt(dot(b, b)));
     }
     double product = 1;
     for (Boost boost : request.boost()) {
@@ -292,14 +292,6 @@ final class Model {
 
   private static List<String> words(String text) {
     return text == null || text.isEmpty() ? List.of() : List.of(text.split(" "));
-  }
-
-  private static float[] unit(float[] vector) {
-    var unit = new float[vector.length];
-    for (int i = 0; i < unit.length; i++) {
-      unit[i] = (float) (vector[i] / Math.sqrt(dot(vector, vector)));
-    }
-    return unit;
   }
 
   private static double dot(float[] a, float[] b) {

@@ -158,6 +158,11 @@ class QueryAgainstModelTest {
     SearchRequest.Builder unpaged = request.toBuilder().offset(0).limit(1000);
     List<Hit> all = search.apply(unpaged.build()).hits();
     assertThat(search.apply(request).hits()).as("%s", request).isEqualTo(pageOf(all, request));
+    List<Hit> ungrouped =
+        search.apply(unpaged.build().toBuilder().groupBy(null).facets(null).build()).hits();
+    assertThat(all.stream().map(Hit::id).toList())
+        .as("%s", request)
+        .isEqualTo(leaders(request, ungrouped.stream().map(Hit::id)));
     Comparator<Hit> byBrand = Comparator.comparing(hit -> lowestBrand(hit.id()).orElse("~"));
     assertThat(all)
         .isSortedAccordingTo(
@@ -209,8 +214,8 @@ class QueryAgainstModelTest {
           (noneLeft ? hybrid.lastResort() : near)
               .stream().filter(id -> request.ids() == null || request.ids().contains(id)).toList();
       counted.addAll(byVector);
-      byVector = leaders(request, byVector.stream());
-      order = noneLeft ? byVector : leaders(request, hybrid.fused(order, byVector));
+      List<String> ungrouped = byWords.stream().map(Hit::id).toList();
+      order = leaders(request, noneLeft ? byVector.stream() : hybrid.fused(ungrouped, byVector));
       if (!request.sort().isEmpty()) {
         SearchRequest sorted = unpaged.vector(null).query(null).ids(List.copyOf(counted)).build();
         order = leaders(request, shelf.search(fresh, sorted).hits().stream().map(Hit::id));

@@ -2,15 +2,17 @@ package dev.tidemark.engine.analysis;
 
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Analysis.Span;
+import dev.tidemark.engine.analysis.Analysis.Token;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 
 /**
  * Words that a text must have together and in order, as one analyzer reads both. It is for one
@@ -23,18 +25,34 @@ import java.util.stream.Collectors;
 public final class WordSequence {
   private static final int MOST_KNOWN_STEMS = 4_096;
 
+  /** Where a step from the last word leads. */
+  private static final int END = Integer.MAX_VALUE;
+
+  private record Step(String term, int end, boolean joins) {}
+
   private final Analysis analysis;
   private final Map<String, String> stems = new HashMap<>();
-  private final Steps own;
-  private final Set<String> terms;
+  private final NavigableMap<Integer, List<Step>> stepsByStart = new TreeMap<>();
+  private final Set<String> terms = new HashSet<>();
   private final boolean indexed;
 
   public WordSequence(String words, Analysis analysis) {
     this.analysis = analysis.withStopWords();
-    own = new Steps(words, _ -> true);
-    own.all.sort(Comparator.comparingInt(Step::start));
-    terms = own.all.stream().map(Step::term).collect(Collectors.toSet());
     indexed = !analysis.words(words).isEmpty();
+    Role role = Role.PART;
+    for (Token token : this.analysis.tokens(words)) {
+      boolean isStem = token.role() == Role.STEM;
+      role = isStem ? role : token.role(); // A stem follows its term.
+      if (role != Role.PART) {
+        String term = isStem ? token.term() : stemOf(token.term());
+        Span span =
+            Objects.requireNonNullElse(token.folded(), new Span(token.start(), token.end()));
+        terms.add(term);
+        stepsByStart
+            .computeIfAbsent(span.start(), _ -> new ArrayList<>())
+            .add(new Step(term, span.end(), role == Role.JOINED));
+      }
+    }
   }
 
   /** Whether it has words, but none that an index would. */
@@ -44,32 +62,33 @@ public final class WordSequence {
 
   /** Whether an index alone says which rows have it. */
   public boolean isOneTerm() {
-    return indexed && own.wordStarts.cardinality() == 1;
+    return indexed && stepsByStart.size() == 1;
   }
 
-  public boolean isIn(String text) {
-    var found = new Steps(text, terms::contains);
+  /** It runs {@code checkDeadline} at least once for each pass over the text. */
+  public boolean isIn(String text, Runnable checkDeadline) {
+    var found = new TermPlaces(text, terms, analysis, this::stemOf, checkDeadline);
     // By the start of one of its own words: where in the text the words before it lead.
     var reached = new HashMap<Integer, BitSet>();
-    for (Step step : own.all) {
-      boolean first = step.start == own.wordStarts.nextSetBit(0);
-      BitSet from = first ? found.wordStarts : reached.get(step.start);
-      int next = own.after(step);
-      for (int at = 0; from != null && at < found.all.size(); at++) {
-        Step same = found.all.get(at);
-        if (from.get(same.start) && same.term.equals(step.term)) {
-          if (next < 0) {
-            return true;
+    stepsByStart.forEach(
+        (start, steps) -> {
+          BitSet from = reached.remove(start);
+          if (!start.equals(stepsByStart.firstKey()) && (from == null || from.isEmpty())) {
+            return;
           }
-          // The pairs of characters of an unspaced script overlap, and must do so in the text too.
-          int to = found.after(same);
-          if (to >= 0 && (next >= step.end || to < same.end)) {
-            reached.computeIfAbsent(next, _ -> new BitSet()).set(to);
+          for (Step step : steps) {
+            Integer later = stepsByStart.ceilingKey(step.joins ? step.end : start + 1);
+            int next = Objects.requireNonNullElse(later, END);
+            // The pairs of characters of an unspaced script overlap, and must do so in the text.
+            int overlap = step.end - next;
+            found.follow(
+                step.term,
+                from,
+                end -> overlap > 0 ? end - overlap : found.after(end),
+                reached.computeIfAbsent(next, _ -> new BitSet()));
           }
-        }
-      }
-    }
-    return false;
+        });
+    return reached.containsKey(END) && !reached.get(END).isEmpty();
   }
 
   private String stemOf(String term) {
@@ -77,46 +96,5 @@ public final class WordSequence {
       stems.clear();
     }
     return analysis.stems() ? stems.computeIfAbsent(term, analysis::stem) : term;
-  }
-
-  private record Step(String term, int start, int end, boolean joins) {}
-
-  /** Where a text's words start, and the steps of those terms that are wanted. */
-  private final class Steps implements Analysis.Sink {
-    final List<Step> all = new ArrayList<>();
-    final BitSet wordStarts = new BitSet();
-    private final Predicate<String> wanted;
-
-    /** That of the last term that was no {@link Role#STEM}. A stem follows its term. */
-    private Role role = Role.PART;
-
-    Steps(String text, Predicate<String> wanted) {
-      this.wanted = wanted;
-      analysis.split(text, this);
-    }
-
-    /** Where a step leads, or -1 from the last word. */
-    int after(Step step) {
-      return wordStarts.nextSetBit(step.joins ? step.end : step.start + 1);
-    }
-
-    /** One character may fold to several words, which differ only in their folded places. */
-    @Override
-    public void add(CharSequence term, Role given, int start, int end, Span folded) {
-      add(term, given, folded.start(), folded.end());
-    }
-
-    @Override
-    public void add(CharSequence term, Role given, int start, int end) {
-      role = given == Role.STEM ? role : given;
-      if (role == Role.PART) {
-        return;
-      }
-      wordStarts.set(start);
-      String stem = given == Role.STEM ? term.toString() : stemOf(term.toString());
-      if (wanted.test(stem)) {
-        all.add(new Step(stem, start, end, role == Role.JOINED));
-      }
-    }
   }
 }

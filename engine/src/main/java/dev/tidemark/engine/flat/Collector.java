@@ -47,10 +47,11 @@ final class Collector {
   private final List<RangeFinder> ranges = new ArrayList<>(0);
   private final @Nullable GroupCounter grouping;
   private final TopHits top;
+  private final @Nullable TopHits ungrouped;
   private final IdMerge byId;
   private final @Nullable NearestRows nearest;
 
-  /** Whether groups or {@code min_similarity} need every match put through {@link #block}. */
+  /** Whether groups or cosines need every match put through {@link #block}. */
   private final boolean readsEachMatch;
 
   private FixedBitSet marks = new FixedBitSet(1);
@@ -74,10 +75,12 @@ final class Collector {
         groupBy == null
             ? null
             : new GroupCounter(RowsObject.placeOf(query.spec(), groupBy), context.heap);
-    top = new TopHits(context);
+    top = new TopHits(context, query.wanted(), groupBy != null);
+    ungrouped =
+        query.wantedUngrouped() == 0 ? null : new TopHits(context, query.wantedUngrouped(), false);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
-    readsEachMatch = groupBy != null || (vector != null && vector.minSimilarity() != null);
+    readsEachMatch = groupBy != null || query.comparesEveryVector();
     if (vector == null || query.isHybrid() || level == Matches.PROMOTED) {
       nearest = null;
     } else {
@@ -202,7 +205,7 @@ final class Collector {
 
   Matches finish() {
     byId.offerPage(block);
-    return finish(top.fetch());
+    return finish(ungrouped == null ? top.fetch() : top.fetchWith(ungrouped));
   }
 
   Matches finish(List<Partial.Ranked> hits) {
@@ -232,6 +235,7 @@ final class Collector {
     private @Nullable List<ColumnFilter> filters;
     private List<Consumer<Block>> joinedFilters = List.of();
     private TopHits.@Nullable InSegment ranking;
+    private final TopHits.@Nullable InSegment ungroupedRanking;
     private final int @Nullable [] named;
     private final int @Nullable [] counted;
     private @Nullable SimilarityFilter nearEnough;
@@ -241,6 +245,7 @@ final class Collector {
       this.counted = counted;
       this.segment = segment;
       this.dead = dead;
+      ungroupedRanking = ungrouped == null ? null : ungrouped.enter(segment);
     }
 
     void filter() {
@@ -308,6 +313,9 @@ final class Collector {
       } else {
         ranking = ranking == null ? top.enter(segment) : ranking;
         ranking.offer(block);
+      }
+      if (ungroupedRanking != null) {
+        ungroupedRanking.offer(block);
       }
     }
 

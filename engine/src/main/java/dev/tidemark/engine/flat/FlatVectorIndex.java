@@ -125,7 +125,11 @@ final class FlatVectorIndex implements VectorIndex {
   }
 
   private final class RowScorer implements Scorer, RandomVectorScorer {
+    private final float[] sought;
+
+    /** The same at unit length. */
     private final float[] target;
+
     private final RowsObject rows;
     private final int place;
     private final @Nullable Vectors vectors;
@@ -136,8 +140,9 @@ final class FlatVectorIndex implements VectorIndex {
 
     private final @Nullable Int8Scorer quantized;
 
-    RowScorer(float[] target, RowsObject rows, int place) throws IOException {
-      this.target = target;
+    RowScorer(float[] sought, RowsObject rows, int place) throws IOException {
+      this.sought = sought;
+      target = VectorIndex.unit(sought);
       this.rows = rows;
       this.place = place;
       vectors = rows.vectors(place);
@@ -226,7 +231,7 @@ final class FlatVectorIndex implements VectorIndex {
     }
 
     private float cosine(int row) {
-      return (float) VectorIndex.dot(target, VectorIndex.unit(read(row)));
+      return VectorIndex.cosine(sought, read(row));
     }
 
     /** A pipeline may pair this index with rows of format 2, which have vectors only as JSON. */

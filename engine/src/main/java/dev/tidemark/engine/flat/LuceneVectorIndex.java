@@ -119,7 +119,8 @@ final class LuceneVectorIndex implements VectorIndex {
   }
 
   @Override
-  public Scorer scorer(float[] target, RowsObject rows, int place) throws IOException {
+  public Scorer scorer(float[] sought, RowsObject rows, int place) throws IOException {
+    float[] target = VectorIndex.unit(sought);
     FloatVectorValues vectors = vectors();
     KnnVectorValues.DocIndexIterator stored = vectors.iterator();
     RandomVectorScorer scorer =
@@ -136,9 +137,11 @@ final class LuceneVectorIndex implements VectorIndex {
         return scorer.bulkScore(block.scratch, block.scores, block.size);
       }
 
+      // The stored vectors have been rounded to unit length, so this reads the row's own.
       @Override
-      public float exactly(Block block, int index) throws IOException {
-        return (float) VectorIndex.dot(target, vectors.vectorValue(block.scratch[index]));
+      public float exactly(Block block, int index) {
+        Object vector = rows.fields(block.rows[index]).at(place);
+        return VectorIndex.cosine(sought, (float[]) Objects.requireNonNull(vector));
       }
 
       @Override

@@ -122,6 +122,6 @@ final class PhraseFilter implements Restriction {
     context.checkDeadline();
     return value instanceof List<?> items
         ? items.stream().anyMatch(item -> isIn(item, sequence))
-        : value instanceof String text && sequence.isIn(text);
+        : value instanceof String text && sequence.isIn(text, context::checkDeadline);
   }
 }

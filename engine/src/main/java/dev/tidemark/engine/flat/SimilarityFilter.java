@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param scores whether the others get their cosines, for a sort that has the score among its keys
  */
 record SimilarityFilter(VectorIndex.Scorer scorer, float least, boolean scores) {
-  /** Null if the search has no such bound on all its matches. */
+  /** Null unless the search {@link Query#comparesEveryVector}. */
   static @Nullable SimilarityFilter of(Query query, OpenSegment segment) throws IOException {
     VectorQuery vector = query.request().vector();
-    if (vector == null || vector.minSimilarity() == null || query.isHybrid()) {
+    if (vector == null || !query.comparesEveryVector()) {
       return null;
     }
     float[] target = VectorIndex.targetOf(vector, query.spec());
@@ -23,7 +23,7 @@ record SimilarityFilter(VectorIndex.Scorer scorer, float least, boolean scores) 
     return new SimilarityFilter(
         segment.vectors(vector.field()).scorer(target, segment.rows, place),
         query.minSimilarity(),
-        query.ordering().scoreKey() >= 0 && !query.ordering().isByScoreAlone());
+        query.sortsByScoreAndFields());
   }
 
   /** Rough scores differ between machines, so the exact cosine decides where it is close. */

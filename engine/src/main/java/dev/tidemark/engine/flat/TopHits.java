@@ -7,10 +7,12 @@ import dev.tidemark.engine.Query;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.TreeSet;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopHits {
   private static final int PREFETCHED_HITS = 32;
+  private static final Comparator<Candidate> WORST_FIRST =
+      (a, b) -> Arrays.compareUnsigned(b.position, a.position);
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Candidate(
@@ -35,11 +39,10 @@ final class TopHits {
   private final SearchContext context;
   private final Query query;
   private final int limit;
+  private final boolean onePerGroup;
   private final Ordering.@Nullable Parts after;
 
-  /** The worst first. */
-  private final PriorityQueue<Candidate> best =
-      new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b.position, a.position));
+  private final PriorityQueue<Candidate> best = new PriorityQueue<>(WORST_FIRST);
 
   /** The one of {@link #best} that stands for each value of {@code group_by}. */
   private final Map<BytesRef, Candidate> byGroup = new HashMap<>(0);
@@ -51,10 +54,11 @@ final class TopHits {
    */
   private final @Nullable Shortlist shortlist;
 
-  TopHits(SearchContext context) {
+  TopHits(SearchContext context, int limit, boolean onePerGroup) {
     this.context = context;
     query = context.query;
-    limit = query.wanted();
+    this.limit = limit;
+    this.onePerGroup = onePerGroup;
     byte[] position = query.after();
     after = position == null ? null : query.ordering().parts(position);
     boolean byScore = query.ordering().isByScoreAlone();
@@ -76,6 +80,18 @@ final class TopHits {
    * that had any later one would have all of these too, and is refused.
    */
   List<Partial.Ranked> fetch() {
+    return read(drain());
+  }
+
+  /** The same for its hits and those of another, each once. */
+  List<Partial.Ranked> fetchWith(TopHits other) {
+    var both = new TreeSet<>(WORST_FIRST);
+    both.addAll(drain());
+    both.addAll(other.drain());
+    return read(new ArrayList<>(both));
+  }
+
+  private List<Candidate> drain() {
     if (shortlist != null) {
       shortlist.drain();
     }
@@ -83,6 +99,10 @@ final class TopHits {
     while (!best.isEmpty()) {
       worstFirst.add(best.remove());
     }
+    return worstFirst;
+  }
+
+  private List<Partial.Ranked> read(List<Candidate> worstFirst) {
     var hits = new ArrayList<Partial.Ranked>(worstFirst.size());
     var writer = new HitWriter(context);
     long bytes = 0;
@@ -129,7 +149,7 @@ final class TopHits {
       this.rows = segment.rows;
       String groupBy = query.request().groupBy();
       groups = groupBy == null ? null : rows.reader(RowsObject.placeOf(query.spec(), groupBy));
-      if (groups != null) {
+      if (groups != null && onePerGroup) {
         groupRanks = new int[groups.distinct() + 1];
         Arrays.fill(groupRanks, Integer.MAX_VALUE);
       }
@@ -247,7 +267,7 @@ final class TopHits {
       for (int i = 0; i < count; i++) {
         contenders += ranks[i] < ceiling && ranks[i] > floor ? 1 : 0;
       }
-      if (contenders <= limit || groups != null) {
+      if (contenders <= limit || onePerGroup) {
         return ceiling;
       }
       var heap = new LongHeap(limit);
@@ -260,7 +280,7 @@ final class TopHits {
     }
 
     private boolean mayLeadGroup(int row, int rank) {
-      int group = groups == null ? Column.MISSING : groups.lowest(row);
+      int group = groups == null || !onePerGroup ? Column.MISSING : groups.lowest(row);
       if (group == Column.MISSING) {
         return true;
       }
@@ -289,7 +309,7 @@ final class TopHits {
       }
       var candidate = new Candidate(position, parts, segment, row, score, group);
       best.add(candidate);
-      if (group != null) {
+      if (group != null && onePerGroup) {
         byGroup.put(group, candidate);
       }
       return true;

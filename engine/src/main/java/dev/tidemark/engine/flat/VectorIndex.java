@@ -58,7 +58,7 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
 
   boolean hasGraph();
 
-  /** {@code target} has unit length, and {@code place} is the field's. */
+  /** {@code target} may have any length, and {@code place} is the field's. */
   Scorer scorer(float[] target, RowsObject rows, int place) throws IOException;
 
   /** Checks that it is of these vectors, and that its graph can be searched. */
@@ -75,9 +75,25 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
     return !urgent && !label.spansShards() && label.rowCount() >= fewest;
   }
 
-  /** A search's vector at unit length, and rounded if its field's are. */
+  /** A search's vector, rounded if its field's are. */
   static float[] targetOf(VectorQuery query, CollectionSpec spec) {
-    return unit((float[]) Values.of(Checks.field(spec, "vector", query.field()), query.values()));
+    return (float[]) Values.of(Checks.field(spec, "vector", query.field()), query.values());
+  }
+
+  /**
+   * It is rounded once. With each vector rounded to unit length first, some rows were not quite as
+   * near as 1 to themselves, and others were nearer ({@code HybridSearchTest}).
+   */
+  static float cosine(float[] a, float[] b) {
+    double product = 0;
+    double squaresOfA = 0;
+    double squaresOfB = 0;
+    for (int i = 0; i < a.length; i++) {
+      product += (double) a[i] * b[i];
+      squaresOfA += (double) a[i] * a[i];
+      squaresOfB += (double) b[i] * b[i];
+    }
+    return (float) (product / Math.sqrt(squaresOfA * squaresOfB));
   }
 
   static float[] unit(float[] vector) {

@@ -169,21 +169,26 @@ public final class Merge {
         ranked.addAll(matches.hits());
       }
     }
-    return top(ranked);
-  }
-
-  private List<Ranked> top(List<Ranked> ranked) {
     ranked.sort(Ranked.ORDER);
-    return first(ranked);
+    return first(ranked, query.wantedUngrouped());
   }
 
-  /** As many as are wanted, with one for each group. */
-  private List<Ranked> first(List<Ranked> ranked) {
-    if (request.groupBy() != null) {
-      var seen = new HashSet<ByteBuffer>();
-      ranked.removeIf(hit -> hit.group() != null && !seen.add(ByteBuffer.wrap(hit.group())));
+  /** The first hit of as many groups as are wanted, and the first {@code ungrouped} of all. */
+  private List<Ranked> first(List<Ranked> ranked, int ungrouped) {
+    if (request.groupBy() == null) {
+      return ranked.subList(0, Math.min(ranked.size(), query.wanted()));
     }
-    return ranked.subList(0, Math.min(ranked.size(), query.wanted()));
+    var kept = new ArrayList<Ranked>();
+    var seen = new HashSet<ByteBuffer>();
+    for (int at = 0, groups = 0; at < ranked.size() && groups < query.wanted(); at++) {
+      Ranked hit = ranked.get(at);
+      boolean leads = hit.group() == null || seen.add(ByteBuffer.wrap(hit.group()));
+      groups += leads ? 1 : 0;
+      if (leads || at < ungrouped) {
+        kept.add(hit);
+      }
+    }
+    return kept;
   }
 
   private static boolean isOrdinary(Matches matches) {
@@ -198,13 +203,15 @@ public final class Merge {
     var promoted = new HashSet<>(query.promoted().ids());
     var all = new ArrayList<>(best(matches -> matches.level() == Matches.PROMOTED));
     others.stream().filter(each -> !promoted.contains(each.hit().id())).forEach(all::add);
-    return first(all);
+    return first(all, 0);
   }
 
   private List<Ranked> fuse() {
-    return top(
+    List<Ranked> fused =
         Fusion.of(
-            query, best(Merge::isOrdinary), best(matches -> matches.level() == Matches.NEAREST)));
+            query, best(Merge::isOrdinary), best(matches -> matches.level() == Matches.NEAREST));
+    fused.sort(Ranked.ORDER);
+    return first(fused, 0);
   }
 
   private static void checkBytes(List<Ranked> hits) {
