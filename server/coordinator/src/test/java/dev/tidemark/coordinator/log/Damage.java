@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -40,7 +41,7 @@ final class Damage {
   static void flip(Path file, long at, int bit) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[Math.toIntExact(at)] ^= (byte) (1 << bit);
-    Files.write(file, bytes);
+    Files.write(file, bytes, StandardOpenOption.WRITE); // In place, as its member may be running.
   }
 
   /** Damages the first entry that has {@code text}. */

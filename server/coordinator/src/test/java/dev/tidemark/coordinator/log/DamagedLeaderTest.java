@@ -28,8 +28,7 @@ class DamagedLeaderTest {
             group.write(20);
             return group.get(leader).log.firstIndex() > 5;
           });
-      Path snapshot = group.files(leader, "snapshot.").getFirst();
-      Damage.flip(snapshot, Files.size(snapshot) - 6, 0);
+      group.useSnapshot(leader, file -> Damage.flip(file, Files.size(file) - 6, 0));
 
       group.start(away);
       assertCatchesUp(group, away, leader);

@@ -3,10 +3,10 @@ package dev.tidemark.coordinator.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.coordinator.log.TestGroup.Harm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -102,14 +102,11 @@ class LogFaultsTest {
       case DEPOSED_LEADER_RETURNS -> deposeAndElectAgain();
       case LEADERS_SNAPSHOT_ROTS -> {
         String leader = leaveBehind(any(group.others(group.leader())));
-        Path file = snapshot(leader);
-        Damage.flip(file, Files.size(file) - 1 - random.nextInt(8), random.nextInt(8));
+        int fromEnd = 1 + random.nextInt(8);
+        int bit = random.nextInt(8);
+        group.useSnapshot(leader, file -> Damage.flip(file, Files.size(file) - fromEnd, bit));
       }
     }
-  }
-
-  private interface Harm {
-    void to(Path file) throws IOException;
   }
 
   private void killSome(Harm ofTheLastFile) throws IOException {
@@ -145,12 +142,16 @@ class LogFaultsTest {
   /** The leader's snapshot is in place, and the old log has not been purged. */
   private void killAfterASwap() throws IOException {
     String id = any(group.others(group.leader()));
-    Path theirs = snapshot(leaveBehind(id));
+    String leader = leaveBehind(id);
     Path folder = group.files(id, "sm").getFirst();
-    Files.copy(theirs, folder.resolve(theirs.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    group.useSnapshot(
+        leader,
+        theirs -> Files.write(folder.resolve(theirs.getFileName()), Files.readAllBytes(theirs)));
   }
 
-  /** Stops a member until it needs a snapshot. Returns the leader, which will take no more. */
+  /**
+   * Stops a member until it needs a snapshot. Returns the leader, whose log goes on past its own.
+   */
   private String leaveBehind(String id) throws IOException {
     long behind = group.get(id).log.status().logEnd().index();
     group.stop(id);

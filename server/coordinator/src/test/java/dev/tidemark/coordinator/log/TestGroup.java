@@ -16,7 +16,9 @@ import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -283,6 +285,34 @@ final class TestGroup implements AutoCloseable {
     try (Stream<Path> paths = Files.walk(disk(id).resolve("raft"))) {
       return paths.filter(path -> path.getFileName().toString().startsWith(prefix)).toList();
     }
+  }
+
+  interface Harm {
+    void to(Path file) throws IOException;
+  }
+
+  /**
+   * Uses the snapshot of a running member. That can replace it even after its last entry was
+   * confirmed, and {@code use} then gets the new one too.
+   */
+  void useSnapshot(String id, Harm use) {
+    until(
+        "a snapshot of " + id + " stays in place",
+        () -> {
+          long index = get(id).log.snapshotIndex();
+          try {
+            List<Path> found =
+                files(id, "snapshot.").stream()
+                    .filter(file -> file.toString().endsWith("_" + index))
+                    .toList();
+            for (Path file : found) {
+              use.to(file);
+            }
+            return !found.isEmpty() && get(id).log.snapshotIndex() == index;
+          } catch (NoSuchFileException | UncheckedIOException vanished) {
+            return false;
+          }
+        });
   }
 
   void faults(String id, Set<String> dropTo, Set<String> dropFrom) {
