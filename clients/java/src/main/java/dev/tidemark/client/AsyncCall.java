@@ -1,14 +1,17 @@
 package dev.tidemark.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * A call on a thread of its own. Whoever cancels its future, or times it out, has given the call
- * up. It is then stopped first, so that the client's next call waits for its fence.
+ * A call on a thread of its own. Whoever ends its future or a later stage of that early, as by
+ * cancelling it or timing it out, has given the call up. It is then stopped first, so that the
+ * client's next call waits for its fence ({@code GivingUpTest}).
  */
-final class AsyncCall<T> extends CompletableFuture<T> {
+final class AsyncCall<T> {
   private final Thread thread;
+  private final Stage<T> result = new Stage<>();
   private volatile boolean stopped;
 
   /** Completes when the call has returned, with whether it had been stopped. */
@@ -19,44 +22,68 @@ final class AsyncCall<T> extends CompletableFuture<T> {
   }
 
   static <T> CompletableFuture<T> start(Supplier<T> call, Runnable ended) {
-    var future = new AsyncCall<>(call, ended);
-    future.thread.start();
-    return future;
+    var started = new AsyncCall<>(call, ended);
+    started.thread.start();
+    return started.result;
   }
 
   private void run(Supplier<T> call, Runnable ended) {
     Runnable report;
     try {
       T value = call.get();
-      report = () -> complete(value);
+      report = () -> result.complete(value);
     } catch (RuntimeException e) {
-      report = () -> super.completeExceptionally(e);
+      report = () -> result.completeExceptionally(e);
     } finally {
       ended.run();
       returned.complete(stopped);
     }
+
     if (!returned.join()) {
       report.run();
     }
   }
 
-  @Override
-  public boolean cancel(boolean mayInterrupt) {
-    stop();
-    return super.cancel(mayInterrupt);
+  private boolean stopAnd(BooleanSupplier end) {
+    if (returned.isDone()) {
+      return end.getAsBoolean();
+    }
+
+    stopped = true;
+    thread.interrupt();
+    boolean unreported = returned.join();
+    boolean ended = end.getAsBoolean();
+    if (unreported) {
+      result.cancel(false);
+    }
+    return ended;
   }
 
-  @Override
-  public boolean completeExceptionally(Throwable failure) {
-    stop();
-    return super.completeExceptionally(failure);
-  }
+  private final class Stage<U> extends CompletableFuture<U> {
+    @Override
+    public boolean complete(U value) {
+      return stopAnd(() -> super.complete(value));
+    }
 
-  private void stop() {
-    if (!returned.isDone()) {
-      stopped = true;
-      thread.interrupt();
-      var _ = returned.join();
+    @Override
+    public boolean completeExceptionally(Throwable failure) {
+      return stopAnd(() -> super.completeExceptionally(failure));
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterrupt) {
+      return stopAnd(() -> super.cancel(mayInterrupt));
+    }
+
+    @Override
+    public <V> CompletableFuture<V> newIncompleteFuture() {
+      return new Stage<>();
+    }
+
+    /** A copy is made so that its holder cannot end the original. */
+    @Override
+    public CompletableFuture<U> copy() {
+      return completedFuture(this).thenCompose(stage -> stage);
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.tidemark.client;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
 import dev.tidemark.api.FenceRequest;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -16,7 +19,10 @@ import java.util.function.BiConsumer;
  * attempt of one may take effect, and would undo a later call. So no later call is sent.
  */
 final class GivenUp {
-  private final Set<String> keys = ConcurrentHashMap.newKeySet();
+  /** Each has the number of its last giving up, and stays until a later fence is answered. */
+private final Map<String, Long> keys = new ConcurrentHashMap<>();
+
+private final AtomicLong givingsUp = new AtomicLong();
   private final ReentrantLock fencing = new ReentrantLock();
   private final BiConsumer<FenceRequest, Duration> send;
 
@@ -25,18 +31,18 @@ final class GivenUp {
   }
 
   void add(String key) {
-    keys.add(key);
+    keys.put(key, givingsUp.incrementAndGet());
   }
 
   /** Fences them all, or throws. Threads that come together share one request. */
   void fence(long deadline) {
-    if (keys.isEmpty() && !fencing.isLocked()) {
+    if (keys.isEmpty()) {
       return;
     }
     lock(deadline);
     try {
       while (!keys.isEmpty()) {
-        fence(keys.stream().limit(FenceRequest.MAX_KEYS).toList(), deadline);
+        fenceSome(deadline);
       }
     } finally {
       fencing.unlock();
@@ -44,15 +50,11 @@ final class GivenUp {
   }
 
   /** A key that is given up again while its fence is under way must stay. */
-  private void fence(List<String> some, long deadline) {
-    some.forEach(keys::remove);
-    try {
-      send.accept(new FenceRequest(some), Duration.ofNanos(deadline - System.nanoTime()));
-    } catch (TidemarkException e) {
-      keys.addAll(some);
-      throw e;
-    }
-  }
+private void fenceSome(long deadline) {
+Map<String, Long> some = keys.entrySet().stream().limit(FenceRequest.MAX_KEYS).collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+send.accept(new FenceRequest(List.copyOf(some.keySet())), Duration.ofNanos(deadline - System.nanoTime()));
+some.forEach(keys::remove);
+}
 
   private void lock(long deadline) {
     try {
