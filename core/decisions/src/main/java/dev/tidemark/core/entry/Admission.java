@@ -1,5 +1,9 @@
 package dev.tidemark.core.entry;
 
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
+import java.util.List;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
@@ -23,7 +27,10 @@ final class Admission {
   final Digests digests;
   final References references;
 
-  /** What keeps its slices if the barrier does not. */
+  /** The route's copies or, for pinned cursors, all that have been given the lease. */
+final List<Copy> copies;
+
+/** What keeps its slices if the barrier does not. */
   final Lease.@Nullable Id lease;
 
   /** When the entry left this version. */
@@ -41,6 +48,7 @@ final class Admission {
     }
     this.spec = spec.at(version);
     this.route = route;
+this.copies = route.copies();
     this.version = version;
     this.served = served;
     this.digests =
@@ -52,13 +60,13 @@ final class Admission {
   }
 
   private Admission(
-      Admission like,
-      Version version,
+      Admission like, Route route, List<Copy> copies, Version version,
       Served served,
       References references,
       Lease.@Nullable Id lease) {
     this.spec = like.spec;
-    this.route = like.route;
+    this.route = route;
+this.copies = copies;
     this.version = version;
     this.served = served;
     this.digests = like.digests;
@@ -68,15 +76,27 @@ final class Admission {
 
   /** The same route with another length of the tail. The two are one to the barrier. */
   Admission at(Served other) {
-    return new Admission(this, version, other, references, lease);
+    return new Admission(this, route, copies, version, other, references, lease);
   }
 
   /** The same route for the pages of pinned cursors. It pins nothing. */
   Admission under(Lease.Id id) {
-    return new Admission(this, version.withoutPieces(), served, new References(() -> {}), id);
+    return new Admission(this, route, copies, version.withoutPieces(), served, new References(() -> {}), id);
   }
 
-  ReplicaReport.Pin pin() {
+  /** The same at a later route. No two of its copies then have one node's same shard. */
+Admission following(Route later) {
+  var all = new ArrayList<>(copies);
+  for (Copy copy : later.copies()) {
+    ShardSet leased = all.stream().filter(known -> known.node().equals(copy.node())).map(Copy::shards).reduce(ShardSet.EMPTY, ShardSet::union);
+    if (!leased.containsAll(copy.shards())) {
+      all.add(new Copy(copy.node(), copy.shards().minus(leased)));
+    }
+  }
+  return new Admission(this, later, List.copyOf(all), version, served, references, lease);
+}
+
+ReplicaReport.Pin pin() {
     return new ReplicaReport.Pin(route.id(), route.version());
   }
 }

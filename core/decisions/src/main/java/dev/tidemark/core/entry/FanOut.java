@@ -23,10 +23,11 @@ final class FanOut<P> {
   /** How much longer than another copy's this node's backlog must be to be worth a message. */
   static final int LOCAL_ADVANTAGE = 8;
 
-  private record Choice(Copy copy, int cost, int turn) {}
+  /** A copy is {@code former} if only a pinned cursor's lease keeps it, on its node's disk. */
+private record Choice(Copy copy, boolean former, int cost, int turn) {}
 
   private static final Comparator<Choice> CHEAPEST =
-      Comparator.comparingInt(Choice::cost).thenComparingInt(Choice::turn);
+      Comparator.comparing(Choice::former).thenComparingInt(Choice::cost).thenComparingInt(Choice::turn);
 
   final ShardSet needed;
   private final QueryRouter entry;
@@ -34,7 +35,7 @@ final class FanOut<P> {
   private final Admission at;
   private final List<ShardRequest<P>> asks = new ArrayList<>(2);
   private final List<Part<P>> parts = new ArrayList<>(2);
-  private final List<String> failed = new ArrayList<>(0);
+  private final List<ShardRequest<P>> failed = new ArrayList<>(0);
   private ShardSet missing;
   private @Nullable TidemarkException lastFailure;
 
@@ -96,7 +97,7 @@ final class FanOut<P> {
 
   void failed(ShardRequest<P> ask, TidemarkException why) {
     end(ask);
-    failed.add(ask.node());
+    failed.add(ask);
     // A copy that has lost the views says nothing of one that could not be reached.
     if (lastFailure == null || at.lease == null || why.code() != ErrorCode.VIEW_NOT_HELD) {
       lastFailure = why;
@@ -178,27 +179,30 @@ final class FanOut<P> {
       ShardSet taken = choice.copy().shards().intersection(rest);
       if (!taken.isEmpty()) {
         rest = rest.minus(taken);
-        byNode
-            .computeIfAbsent(choice.copy().node(), _ -> new ArrayList<>(1))
-            .add(SliceId.of(at.version, taken));
+        SliceId views = SliceId.of(at.version, taken);
+if (at.lease == null) {
+ byNode.computeIfAbsent(choice.copy().node(), _ -> new ArrayList<>(1)).add(views);
+} else {
+ // A node may keep a pinned version in one copy, and lack it in one that came later.
+ ask(choice.copy().node(), List.of(views), nowMs);
+}
       }
     }
-    byNode.forEach(
-        (node, views) -> {
+byNode.forEach((node, views) -> ask(node, views, nowMs));
+return rest; }
+
+private void ask(String node, List<SliceId> views, long nowMs) {
           PeerHealth.Peer peer = entry.peers().get(node);
           peer.asked(nowMs);
           peer.outstanding.incrementAndGet();
           asks.add(new ShardRequest<>(search, peer, views, at.served.length(), at.lease, nowMs));
-        });
-    return rest;
-  }
+}
 
   private List<Choice> choices(ShardSet shards, boolean avoidOverdue, long nowMs) {
     var choices = new ArrayList<Choice>();
-    for (Copy copy : at.route.copies()) {
-      String node = copy.node();
+    for (Copy copy : at.copies) { String node = copy.node();
       if (copy.shards().intersects(shards)
-          && !failed.contains(node)
+          && !hasFailed(copy)
           && !(avoidOverdue && overdue(node))) {
         int cost =
             node.equals(entry.self)
@@ -206,14 +210,27 @@ final class FanOut<P> {
                 : entry.peers().get(node).cost(nowMs);
         // Equally busy nodes take turns, in an order that differs from search to search.
         int turn = Integer.reverse((node.hashCode() ^ search.number * 0x61C88647) * 0x2C1B3C6D);
-        choices.add(new Choice(copy, cost, turn));
+        choices.add(new Choice(copy, at.lease != null && !isInRoute(copy), cost, turn));
       }
     }
     choices.sort(CHEAPEST);
     return choices;
   }
 
-  private boolean overdue(String node) {
+  private boolean hasFailed(Copy copy) {
+  for (ShardRequest<P> ask : failed) {
+    if (ask.node().equals(copy.node()) && (at.lease == null || copy.shards().intersects(ask.views().getFirst().shards()))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+private boolean isInRoute(Copy copy) {
+  return at.route.copies().stream().anyMatch(it -> it.node().equals(copy.node()) && it.shards().containsAll(copy.shards()));
+}
+
+private boolean overdue(String node) {
     for (ShardRequest<P> ask : asks) {
       if (ask.state == ShardRequest.State.OVERDUE && ask.node().equals(node)) {
         return true;

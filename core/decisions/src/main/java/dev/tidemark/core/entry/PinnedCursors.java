@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** The pinned cursors of one entry. Those that were opened at one route share its leases. */
+/** The pinned cursors of one entry. Those that were opened at one version share its leases. */
 final class PinnedCursors {
   /**
    * See {@link Shares}. Most readers just stop paging, so a cursor stays for its idle minute. It is
@@ -50,9 +50,9 @@ final class PinnedCursors {
   private final Map<Long, Cursor> open = new LinkedHashMap<>();
 
   /** One route serves many versions, if they differ only in their tails. */
-  private record Key(long route, long version) {
+  private record Key(long collection, long version) {
     static Key of(Admission at) {
-      return new Key(at.route.id(), at.served.version());
+      return new Key(at.spec.id(), at.served.version());
     }
   }
 
@@ -95,9 +95,9 @@ final class PinnedCursors {
   private PinnedRoute join(Admission admission, long nowMs) {
     PinnedRoute route = routes.get(Key.of(admission));
     if (route == null) {
-      route = new PinnedRoute(admission, new Lease.Id(self, ++lastId), io, nowMs);
+      route = new PinnedRoute(admission, new Lease.Id(self, ++lastId), io);
       routes.put(Key.of(admission), route);
-      route.sendLeases(nowMs);
+      route.follow(admission, nowMs);
     }
     route.cursors++;
     return route;
@@ -136,18 +136,13 @@ final class PinnedCursors {
   }
 
   /** Moves cursors to a later route of the same version, so that they follow its copies. */
-  synchronized void move(Admission from, Admission to, long nowMs) {
-    if (routes.keySet().stream().noneMatch(key -> key.route() == from.route.id())) {
-      return;
-    }
-    for (Cursor cursor : open.values()) {
-      PinnedRoute old = cursor.route;
-      if (old.at.route.id() == from.route.id()) {
-        cursor.route = join(to.at(old.at.served), nowMs);
-        leave(old);
-      }
-    }
-  }
+synchronized void move(Admission to, long nowMs) {
+ for (PinnedRoute route : routes.values()) {
+   if (route.at.spec.id() == to.spec.id() && route.at.route.version() == to.route.version()) {
+     route.follow(to, nowMs);
+   }
+ }
+}
 
   synchronized void directoryChanged(long nowMs) {
     directoryChanges++;

@@ -13,8 +13,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A route that pinned cursors read, with a {@link Lease} on each of its copies. It holds the
- * barrier only until every node has taken its lease, and at most for as long as a search may.
+ * A version that pinned cursors read, with one {@link Lease} on every copy that a route of it has
+ * had. It holds the barrier only until the latest route's nodes have taken their leases, and at
+ * most for as long as a search may.
  */
 final class PinnedRoute {
   static final long RENEW_MS = Lease.LASTS_MS / 6;
@@ -23,7 +24,7 @@ final class PinnedRoute {
   static final long RETRY_MS = 1_000;
 
   /** What its pages are admitted at. */
-  final Admission at;
+  volatile Admission at;
 
   /** Guarded by its {@link PinnedCursors}. */
   int cursors;
@@ -35,44 +36,57 @@ final class PinnedRoute {
 
   private final QueryRouter.Io io;
   private final Lease.Id id;
-  private final Map<String, List<SliceId>> viewsByNode = new TreeMap<>();
-  private final Set<String> awaited;
-  private final long openedAtMs;
+  private Map<String, List<SliceId>> viewsByNode = Map.of();
+private Set<String> awaited = Set.of();
+  private long followedAtMs;
   private long sentAtMs;
   private @Nullable Admission barrier;
 
-  /** The caller holds a reference to {@code admission}. */
-  PinnedRoute(Admission admission, Lease.Id id, QueryRouter.Io io, long nowMs) {
+  /** It has no leases until it is told to {@link #follow}. */
+  PinnedRoute(Admission admission, Lease.Id id, QueryRouter.Io io) {
     this.at = admission.under(id);
     this.id = id;
     this.io = io;
-    this.openedAtMs = nowMs;
-    for (Copy copy : at.route.copies()) {
+  }
+
+  /**
+   * Adds the copies of a route to which the caller holds a reference. Those that it lacks keep their
+   * leases: a node that is only paused could not get the version back once it had let go of it
+   * ({@code QueryRouterTest}).
+   */
+  synchronized void follow(Admission admission, long nowMs) {
+    at = at.following(admission.route);
+    viewsByNode = new TreeMap<>();
+    for (Copy copy : at.copies) {
       viewsByNode
           .computeIfAbsent(copy.node(), _ -> new ArrayList<>())
           .add(SliceId.of(at.version, copy.shards()));
     }
-    awaited = new HashSet<>(viewsByNode.keySet());
+
     admission.references.acquire();
+    leaveBarrier();
     barrier = admission;
+    followedAtMs = nowMs;
+    awaited = new HashSet<>(admission.route.copies().stream().map(Copy::node).toList());
+    sendLeases(nowMs);
   }
 
-  synchronized void sendLeases(long nowMs) {
+  private  synchronized void sendLeases(long nowMs) {
     sentAtMs = nowMs;
+long route = at.route.id();
     viewsByNode.forEach(
         (node, views) ->
             io.lease(
-                node, new Lease(id, at.spec.name(), views, at.served.length()), () -> taken(node)));
+                node, new Lease(id, at.spec.name(), views, at.served.length()), () -> taken(node, route)));
   }
 
-  private synchronized void taken(String node) {
-    if (awaited.remove(node) && awaited.isEmpty()) {
+  private synchronized void taken(String node, long route) { if (route == at.route.id() && awaited.remove(node) && awaited.isEmpty()) {
       leaveBarrier();
     }
   }
 
   synchronized void advance(long nowMs) {
-    if (nowMs - openedAtMs >= Timing.MAX_DEADLINE_MS) {
+    if (nowMs - followedAtMs >= Timing.MAX_DEADLINE_MS) {
       leaveBarrier();
     }
     if (nowMs - sentAtMs >= (barrier == null ? RENEW_MS : RETRY_MS)) {
