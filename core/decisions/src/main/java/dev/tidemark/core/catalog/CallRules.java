@@ -64,7 +64,7 @@ public final class CallRules {
     if (missing && call.call() instanceof Call.About && !(call.call() instanceof Call.Drop)) {
       return false;
     }
-    Optional<Receipt> receipt = find(catalog, call);
+    Optional<Receipt> receipt = find(catalog, call).or(() -> ofFormat3(catalog, call));
     if (call.call() instanceof Call.Switch it
         && bodyIn(catalog, idOf(catalog, it), call)
             .filter(stamp -> !RecreatedCollections.isOfBody(stamp, call.digest()))
@@ -88,7 +88,19 @@ public final class CallRules {
     return false;
   }
 
-  /** The second receipt of a switch, whose first has its change in place of its digest. */
+  /**
+ * Up to format 3 all collections shared their keys, so only the digest shows whose a receipt is. Its
+ * key is a hash, which no upgrade can turn into today's ({@code CallRulesTest}).
+ */
+  private static Optional<Receipt> ofFormat3(Catalog catalog, Call.Guarded<?> call) {
+    return catalog
+        .receipts()
+        .find(Receipts.key(0, "call " + call.key()))
+        .filter(it -> !(call.call() instanceof Call.Switch))
+        .filter(it -> it.change() == 0 || it.change() == digest(catalog, call));
+  }
+
+/** The second receipt of a switch, whose first has its change in place of its digest. */
   public static CatalogRecord.Called body(Catalog catalog, Call.Guarded<?> call) {
     return new CatalogRecord.Called(
         Receipts.key(idOf(catalog, (Call.Switch) call.call()), bodyText(call)),
@@ -286,7 +298,9 @@ public final class CallRules {
       }
       return Optional.empty();
     }
-    if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest())) {
+    // Format 1 kept the digest of a write in a shared seal in the name of a second receipt.
+long shared = Receipts.key(spec.id(), "share " + write.digest() + " " + write.key());
+if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest()) && catalog.receipts().find(shared).isEmpty()) {
       throw conflict(ANOTHER_BODY, receipt.change());
     }
     return Optional.of(new Call.Saved(receipt.change(), true));
