@@ -127,7 +127,7 @@ final class ForwardedWrite<R> {
           switch (why.code()) {
             case STALE_TOKEN, FENCED -> outcome.refused().accept(refusal);
             case EXPIRED_TOKEN -> giveUp(why.getMessage());
-            default -> outcome.refused().accept(why);
+            default -> outcome.refused().accept(withTwinInDoubt(why));
           }
         };
     attempt.accept(fenced, new Outcome<>(outcome.done(), refusedAgain));
@@ -164,14 +164,20 @@ final class ForwardedWrite<R> {
             _ -> fenced.run(),
             why -> {
               if (why.code() == ErrorCode.NOT_FOUND) {
-                fenced.run();
-              } else {
-                endWithoutVerdict(why);
+                fenced.run(); } else { endWithoutVerdict(withTwinInDoubt(why));
               }
             }));
   }
 
-  private void giveUp(String why) {
+  /**
+ * A 429 says that the request has not taken effect, and will not. Its own hedge may have, or may yet
+ * ({@code ForwardedWriteTest}).
+ */
+private static TidemarkException withTwinInDoubt(TidemarkException why) {
+  return why.code().retryable() && !why.code().leavesDoubt() ? why.inDoubt() : why;
+}
+
+private void giveUp(String why) {
     outcome.refused().accept(new TidemarkException(ErrorCode.UNAVAILABLE, why));
   }
 }
