@@ -1,18 +1,17 @@
 package dev.tidemark.client;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Map;
 import dev.tidemark.api.FenceRequest;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
  * The calls about one collection that this client has given up, and has yet to fence. Until then an
@@ -20,9 +19,9 @@ import java.util.function.BiConsumer;
  */
 final class GivenUp {
   /** Each has the number of its last giving up, and stays until a later fence is answered. */
-private final Map<String, Long> keys = new ConcurrentHashMap<>();
+  private final Map<String, Long> keys = new ConcurrentHashMap<>();
 
-private final AtomicLong givingsUp = new AtomicLong();
+  private final AtomicLong givingsUp = new AtomicLong();
   private final ReentrantLock fencing = new ReentrantLock();
   private final BiConsumer<FenceRequest, Duration> send;
 
@@ -50,11 +49,16 @@ private final AtomicLong givingsUp = new AtomicLong();
   }
 
   /** A key that is given up again while its fence is under way must stay. */
-private void fenceSome(long deadline) {
-Map<String, Long> some = keys.entrySet().stream().limit(FenceRequest.MAX_KEYS).collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-send.accept(new FenceRequest(List.copyOf(some.keySet())), Duration.ofNanos(deadline - System.nanoTime()));
-some.forEach(keys::remove);
-}
+  private void fenceSome(long deadline) {
+    Map<String, Long> some =
+        keys.entrySet().stream()
+            .limit(FenceRequest.MAX_KEYS)
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    send.accept(
+        new FenceRequest(List.copyOf(some.keySet())),
+        Duration.ofNanos(deadline - System.nanoTime()));
+    some.forEach(keys::remove);
+  }
 
   private void lock(long deadline) {
     try {

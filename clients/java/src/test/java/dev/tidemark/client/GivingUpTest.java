@@ -1,12 +1,12 @@
 package dev.tidemark.client;
 
-import java.util.concurrent.CancellationException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GivingUpTest {
   private final CountDownLatch answered = new CountDownLatch(1);
   private final AtomicBoolean ended = new AtomicBoolean();
-  private final CompletableFuture<String> call = AsyncCall.start(this::await, () -> ended.set(true));
+  private final CompletableFuture<String> call =
+      AsyncCall.start(this::await, () -> ended.set(true));
 
   private String await() {
     try {

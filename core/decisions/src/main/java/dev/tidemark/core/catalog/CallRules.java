@@ -89,9 +89,9 @@ public final class CallRules {
   }
 
   /**
- * Up to format 3 all collections shared their keys, so only the digest shows whose a receipt is. Its
- * key is a hash, which no upgrade can turn into today's ({@code CallRulesTest}).
- */
+   * Up to format 3 all collections shared their keys, so only the digest shows whose a receipt is.
+   * Its key is a hash, which no upgrade can turn into today's ({@code CallRulesTest}).
+   */
   private static Optional<Receipt> ofFormat3(Catalog catalog, Call.Guarded<?> call) {
     return catalog
         .receipts()
@@ -100,7 +100,7 @@ public final class CallRules {
         .filter(it -> it.change() == 0 || it.change() == digest(catalog, call));
   }
 
-/** The second receipt of a switch, whose first has its change in place of its digest. */
+  /** The second receipt of a switch, whose first has its change in place of its digest. */
   public static CatalogRecord.Called body(Catalog catalog, Call.Guarded<?> call) {
     return new CatalogRecord.Called(
         Receipts.key(idOf(catalog, (Call.Switch) call.call()), bodyText(call)),
@@ -299,8 +299,9 @@ public final class CallRules {
       return Optional.empty();
     }
     // Format 1 kept the digest of a write in a shared seal in the name of a second receipt.
-long shared = Receipts.key(spec.id(), "share " + write.digest() + " " + write.key());
-if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest()) && catalog.receipts().find(shared).isEmpty()) {
+    long shared = Receipts.key(spec.id(), "share " + write.digest() + " " + write.key());
+    if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest())
+        && catalog.receipts().find(shared).isEmpty()) {
       throw conflict(ANOTHER_BODY, receipt.change());
     }
     return Optional.of(new Call.Saved(receipt.change(), true));

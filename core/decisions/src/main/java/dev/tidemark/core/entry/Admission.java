@@ -1,16 +1,16 @@
 package dev.tidemark.core.entry;
 
-import dev.tidemark.model.Copy;
-import dev.tidemark.model.ShardSet;
-import java.util.ArrayList;
-import java.util.List;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.Served;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.VersionDiff;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,9 @@ final class Admission {
   final References references;
 
   /** The route's copies or, for pinned cursors, all that have been given the lease. */
-final List<Copy> copies;
+  final List<Copy> copies;
 
-/** What keeps its slices if the barrier does not. */
+  /** What keeps its slices if the barrier does not. */
   final Lease.@Nullable Id lease;
 
   /** When the entry left this version. */
@@ -48,7 +48,7 @@ final List<Copy> copies;
     }
     this.spec = spec.at(version);
     this.route = route;
-this.copies = route.copies();
+    this.copies = route.copies();
     this.version = version;
     this.served = served;
     this.digests =
@@ -60,13 +60,16 @@ this.copies = route.copies();
   }
 
   private Admission(
-      Admission like, Route route, List<Copy> copies, Version version,
+      Admission like,
+      Route route,
+      List<Copy> copies,
+      Version version,
       Served served,
       References references,
       Lease.@Nullable Id lease) {
     this.spec = like.spec;
     this.route = route;
-this.copies = copies;
+    this.copies = copies;
     this.version = version;
     this.served = served;
     this.digests = like.digests;
@@ -81,22 +84,27 @@ this.copies = copies;
 
   /** The same route for the pages of pinned cursors. It pins nothing. */
   Admission under(Lease.Id id) {
-    return new Admission(this, route, copies, version.withoutPieces(), served, new References(() -> {}), id);
+    return new Admission(
+        this, route, copies, version.withoutPieces(), served, new References(() -> {}), id);
   }
 
   /** The same at a later route. No two of its copies then have one node's same shard. */
-Admission following(Route later) {
-  var all = new ArrayList<>(copies);
-  for (Copy copy : later.copies()) {
-    ShardSet leased = all.stream().filter(known -> known.node().equals(copy.node())).map(Copy::shards).reduce(ShardSet.EMPTY, ShardSet::union);
-    if (!leased.containsAll(copy.shards())) {
-      all.add(new Copy(copy.node(), copy.shards().minus(leased)));
+  Admission following(Route later) {
+    var all = new ArrayList<>(copies);
+    for (Copy copy : later.copies()) {
+      ShardSet leased =
+          all.stream()
+              .filter(known -> known.node().equals(copy.node()))
+              .map(Copy::shards)
+              .reduce(ShardSet.EMPTY, ShardSet::union);
+      if (!leased.containsAll(copy.shards())) {
+        all.add(new Copy(copy.node(), copy.shards().minus(leased)));
+      }
     }
+    return new Admission(this, later, List.copyOf(all), version, served, references, lease);
   }
-  return new Admission(this, later, List.copyOf(all), version, served, references, lease);
-}
 
-ReplicaReport.Pin pin() {
+  ReplicaReport.Pin pin() {
     return new ReplicaReport.Pin(route.id(), route.version());
   }
 }

@@ -24,10 +24,12 @@ final class FanOut<P> {
   static final int LOCAL_ADVANTAGE = 8;
 
   /** A copy is {@code former} if only a pinned cursor's lease keeps it, on its node's disk. */
-private record Choice(Copy copy, boolean former, int cost, int turn) {}
+  private record Choice(Copy copy, boolean former, int cost, int turn) {}
 
   private static final Comparator<Choice> CHEAPEST =
-      Comparator.comparing(Choice::former).thenComparingInt(Choice::cost).thenComparingInt(Choice::turn);
+      Comparator.comparing(Choice::former)
+          .thenComparingInt(Choice::cost)
+          .thenComparingInt(Choice::turn);
 
   final ShardSet needed;
   private final QueryRouter entry;
@@ -180,27 +182,29 @@ private record Choice(Copy copy, boolean former, int cost, int turn) {}
       if (!taken.isEmpty()) {
         rest = rest.minus(taken);
         SliceId views = SliceId.of(at.version, taken);
-if (at.lease == null) {
- byNode.computeIfAbsent(choice.copy().node(), _ -> new ArrayList<>(1)).add(views);
-} else {
- // A node may keep a pinned version in one copy, and lack it in one that came later.
- ask(choice.copy().node(), List.of(views), nowMs);
-}
+        if (at.lease == null) {
+          byNode.computeIfAbsent(choice.copy().node(), _ -> new ArrayList<>(1)).add(views);
+        } else {
+          // A node may keep a pinned version in one copy, and lack it in one that came later.
+          ask(choice.copy().node(), List.of(views), nowMs);
+        }
       }
     }
-byNode.forEach((node, views) -> ask(node, views, nowMs));
-return rest; }
+    byNode.forEach((node, views) -> ask(node, views, nowMs));
+    return rest;
+  }
 
-private void ask(String node, List<SliceId> views, long nowMs) {
-          PeerHealth.Peer peer = entry.peers().get(node);
-          peer.asked(nowMs);
-          peer.outstanding.incrementAndGet();
-          asks.add(new ShardRequest<>(search, peer, views, at.served.length(), at.lease, nowMs));
-}
+  private void ask(String node, List<SliceId> views, long nowMs) {
+    PeerHealth.Peer peer = entry.peers().get(node);
+    peer.asked(nowMs);
+    peer.outstanding.incrementAndGet();
+    asks.add(new ShardRequest<>(search, peer, views, at.served.length(), at.lease, nowMs));
+  }
 
   private List<Choice> choices(ShardSet shards, boolean avoidOverdue, long nowMs) {
     var choices = new ArrayList<Choice>();
-    for (Copy copy : at.copies) { String node = copy.node();
+    for (Copy copy : at.copies) {
+      String node = copy.node();
       if (copy.shards().intersects(shards)
           && !hasFailed(copy)
           && !(avoidOverdue && overdue(node))) {
@@ -218,19 +222,21 @@ private void ask(String node, List<SliceId> views, long nowMs) {
   }
 
   private boolean hasFailed(Copy copy) {
-  for (ShardRequest<P> ask : failed) {
-    if (ask.node().equals(copy.node()) && (at.lease == null || copy.shards().intersects(ask.views().getFirst().shards()))) {
-      return true;
+    for (ShardRequest<P> ask : failed) {
+      if (ask.node().equals(copy.node())
+          && (at.lease == null || copy.shards().intersects(ask.views().getFirst().shards()))) {
+        return true;
+      }
     }
+    return false;
   }
-  return false;
-}
 
-private boolean isInRoute(Copy copy) {
-  return at.route.copies().stream().anyMatch(it -> it.node().equals(copy.node()) && it.shards().containsAll(copy.shards()));
-}
+  private boolean isInRoute(Copy copy) {
+    return at.route.copies().stream()
+        .anyMatch(it -> it.node().equals(copy.node()) && it.shards().containsAll(copy.shards()));
+  }
 
-private boolean overdue(String node) {
+  private boolean overdue(String node) {
     for (ShardRequest<P> ask : asks) {
       if (ask.state == ShardRequest.State.OVERDUE && ask.node().equals(node)) {
         return true;

@@ -136,13 +136,13 @@ final class PinnedCursors {
   }
 
   /** Moves cursors to a later route of the same version, so that they follow its copies. */
-synchronized void move(Admission to, long nowMs) {
- for (PinnedRoute route : routes.values()) {
-   if (route.at.spec.id() == to.spec.id() && route.at.route.version() == to.route.version()) {
-     route.follow(to, nowMs);
-   }
- }
-}
+  synchronized void move(Admission to, long nowMs) {
+    for (PinnedRoute route : routes.values()) {
+      if (route.at.spec.id() == to.spec.id() && route.at.route.version() == to.route.version()) {
+        route.follow(to, nowMs);
+      }
+    }
+  }
 
   synchronized void directoryChanged(long nowMs) {
     directoryChanges++;

@@ -37,7 +37,7 @@ final class PinnedRoute {
   private final QueryRouter.Io io;
   private final Lease.Id id;
   private Map<String, List<SliceId>> viewsByNode = Map.of();
-private Set<String> awaited = Set.of();
+  private Set<String> awaited = Set.of();
   private long followedAtMs;
   private long sentAtMs;
   private @Nullable Admission barrier;
@@ -50,9 +50,9 @@ private Set<String> awaited = Set.of();
   }
 
   /**
-   * Adds the copies of a route to which the caller holds a reference. Those that it lacks keep their
-   * leases: a node that is only paused could not get the version back once it had let go of it
-   * ({@code QueryRouterTest}).
+   * Adds the copies of a route to which the caller holds a reference. Those that it lacks keep
+   * their leases: a node that is only paused could not get the version back once it had let go of
+   * it ({@code QueryRouterTest}).
    */
   synchronized void follow(Admission admission, long nowMs) {
     at = at.following(admission.route);
@@ -71,16 +71,19 @@ private Set<String> awaited = Set.of();
     sendLeases(nowMs);
   }
 
-  private  synchronized void sendLeases(long nowMs) {
+  private synchronized void sendLeases(long nowMs) {
     sentAtMs = nowMs;
-long route = at.route.id();
+    long route = at.route.id();
     viewsByNode.forEach(
         (node, views) ->
             io.lease(
-                node, new Lease(id, at.spec.name(), views, at.served.length()), () -> taken(node, route)));
+                node,
+                new Lease(id, at.spec.name(), views, at.served.length()),
+                () -> taken(node, route)));
   }
 
-  private synchronized void taken(String node, long route) { if (route == at.route.id() && awaited.remove(node) && awaited.isEmpty()) {
+  private synchronized void taken(String node, long route) {
+    if (route == at.route.id() && awaited.remove(node) && awaited.isEmpty()) {
       leaveBarrier();
     }
   }

@@ -94,8 +94,10 @@ public final class RoutePins {
   private void replace(@Nullable Admission fresh, long nowMs) {
     Admission old = admitting;
     List<Search<?>> woken = admitAt(fresh);
-    if (fresh != null && (old == null || fresh.version.number() == old.version.number())) { cursors.move(fresh, nowMs); }
-if (old != null) {
+    if (fresh != null && (old == null || fresh.version.number() == old.version.number())) {
+      cursors.move(fresh, nowMs);
+    }
+    if (old != null) {
       old.replacedAtMs = nowMs;
       left.add(old);
       old.references.release();

@@ -191,7 +191,8 @@ public record Cells(
             newer.all.stream().map(this::withKnownGateways).toList(),
             newer.forgotten,
             newer.clashes,
-            newer.homesFrom,
+            // A break in the first cell resets its own, and ends no create on its way here.
+            Math.max(homesFrom, newer.homesFrom),
             newer.lineage.replacing(lineage.replaced()))
         : this;
   }

@@ -164,20 +164,22 @@ final class ForwardedWrite<R> {
             _ -> fenced.run(),
             why -> {
               if (why.code() == ErrorCode.NOT_FOUND) {
-                fenced.run(); } else { endWithoutVerdict(withTwinInDoubt(why));
+                fenced.run();
+              } else {
+                endWithoutVerdict(withTwinInDoubt(why));
               }
             }));
   }
 
   /**
- * A 429 says that the request has not taken effect, and will not. Its own hedge may have, or may yet
- * ({@code ForwardedWriteTest}).
- */
-private static TidemarkException withTwinInDoubt(TidemarkException why) {
-  return why.code().retryable() && !why.code().leavesDoubt() ? why.inDoubt() : why;
-}
+   * A 429 says that the request has not taken effect, and will not. Its own hedge may have, or may
+   * yet ({@code ForwardedWriteTest}).
+   */
+  private static TidemarkException withTwinInDoubt(TidemarkException why) {
+    return why.code().retryable() && !why.code().leavesDoubt() ? why.inDoubt() : why;
+  }
 
-private void giveUp(String why) {
+  private void giveUp(String why) {
     outcome.refused().accept(new TidemarkException(ErrorCode.UNAVAILABLE, why));
   }
 }

@@ -264,7 +264,7 @@ class CallRulesTest {
     assertThat(write(catalog.token())).contains(new Call.Saved(1, true));
   }
 
-private Optional<Call.Saved> write(WriteToken token) {
+  private Optional<Call.Saved> write(WriteToken token) {
     return CallRules.earlier(catalog, shop(), new Call.Write("k", 7, token));
   }
 

@@ -1,8 +1,5 @@
 package dev.tidemark.core.entry;
 
-import java.util.Collections;
-import java.util.Set;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
@@ -27,8 +24,11 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -602,43 +602,45 @@ class QueryRouterTest implements QueryRouter.Io {
   }
 
   @Test
-void aCursorGoesOnFromItsFirstCopiesWhateverRoutesFollow() {
-  for (int seed = 0; seed < 200; seed++) {
-    var dice = new Random(seed);
-    long version = 2L * seed + 1;
-    List<Copy> first = someCopies(dice);
-    offer(version, first);
-    Client opener = search(new Read.Current(1L, 0, true));
-    opener.finish();
-    Set<String> taken = Set.copyOf(leases.keySet());
-    for (int moves = 1 + dice.nextInt(3); moves > 0; moves--) {
-      offer(version, someCopies(dice).subList(0, 1 + dice.nextInt(2)));
-    }
-    offer(version + 1, COPIES);
-    assertThat(leases.keySet()).containsAll(taken);
-
-    // No later copy has the version, as when the cursor reads an earlier length of the tail.
-    Client page = search(new Read.NextPage(opener.cursor, version));
-    while (!page.asks.isEmpty()) {
-      ShardRequest<String> ask = page.asks.remove();
-      if (ask.views().stream().allMatch(it -> first.contains(new Copy(ask.node(), it.shards())))) {
-        reply(ask);
-      } else {
-        refuse(ask, ErrorCode.VIEW_NOT_HELD);
+  void aCursorGoesOnFromItsFirstCopiesWhateverRoutesFollow() {
+    for (int seed = 0; seed < 200; seed++) {
+      var dice = new Random(seed);
+      long version = 2L * seed + 1;
+      List<Copy> first = someCopies(dice);
+      offer(version, first);
+      Client opener = search(new Read.Current(1L, 0, true));
+      opener.finish();
+      Set<String> taken = Set.copyOf(leases.keySet());
+      for (int moves = 1 + dice.nextInt(3); moves > 0; moves--) {
+        offer(version, someCopies(dice).subList(0, 1 + dice.nextInt(2)));
       }
+      offer(version + 1, COPIES);
+      assertThat(leases.keySet()).containsAll(taken);
+
+      // No later copy has the version, as when the cursor reads an earlier length of the tail.
+      Client page = search(new Read.NextPage(opener.cursor, version));
+      while (!page.asks.isEmpty()) {
+        ShardRequest<String> ask = page.asks.remove();
+        if (ask.views().stream()
+            .allMatch(it -> first.contains(new Copy(ask.node(), it.shards())))) {
+          reply(ask);
+        } else {
+          refuse(ask, ErrorCode.VIEW_NOT_HELD);
+        }
+      }
+      assertThat(page.outcome).as("seed %d", seed).isEqualTo("v" + version + " [0, 1]");
     }
-    assertThat(page.outcome).as("seed %d", seed).isEqualTo("v" + version + " [0, 1]");
   }
-}
 
-/** One copy of each shard, on two of three nodes. */
-private static List<Copy> someCopies(Random dice) {
-  var nodes = new ArrayList<>(List.of("n1", "n2", "n3"));
-  Collections.shuffle(nodes, dice);
-  return List.of(copy(nodes.get(0), "0"), copy(nodes.get(1), "1"));
-}
+  /** One copy of each shard, on two of three nodes. */
+  private static List<Copy> someCopies(Random dice) {
+    var nodes = new ArrayList<>(List.of("n1", "n2", "n3"));
+    Collections.shuffle(nodes, dice);
+    return List.of(copy(nodes.get(0), "0"), copy(nodes.get(1), "1"));
+  }
 
-@Test void cursorsEndWhenFinishedOrIdle() {
+  @Test
+  void cursorsEndWhenFinishedOrIdle() {
     entry.finishCursor(openCursor().cursor());
     openCursor();
     pass(PinnedCursors.FINISHED_MS);

@@ -69,14 +69,17 @@ class ForwardedWriteTest implements Arrival.Caller, DelayedTokenSource.Clock {
   }
 
   @Test
-void aCallThatMayHaveATwinIsNeverSaidToHaveBeenTurnedAway() {
-  assertThat(run(OLD, ErrorCode.CONFLICT, ErrorCode.OVERLOADED)).containsExactly("send 1.1", "fence", "send 1.1", "UNAVAILABLE");
+  void aCallThatMayHaveATwinIsNeverSaidToHaveBeenTurnedAway() {
+    assertThat(run(OLD, ErrorCode.CONFLICT, ErrorCode.OVERLOADED))
+        .containsExactly("send 1.1", "fence", "send 1.1", "UNAVAILABLE");
 
-  fenceRefusal = ErrorCode.BACKLOG;
-  assertThat(run(OLD, ErrorCode.CONFLICT)).containsExactly("send 1.1", "fence", "fence this request", "UNAVAILABLE");
-}
+    fenceRefusal = ErrorCode.BACKLOG;
+    assertThat(run(OLD, ErrorCode.CONFLICT))
+        .containsExactly("send 1.1", "fence", "fence this request", "UNAVAILABLE");
+  }
 
-@Test void aHangUpIsFencedAtOnceWhateverBecomesOfTheAttempt() {
+  @Test
+  void aHangUpIsFencedAtOnceWhateverBecomesOfTheAttempt() {
     hangsUpOnAttempt = true;
 
     assertThat(run(null, ErrorCode.TIMEOUT))

@@ -378,7 +378,12 @@ public final class CellRouter implements HttpService {
                             : leave.apply(hint).thenCompose(_ -> send.apply(home)));
     return send.apply(hint)
         .exceptionallyCompose(
-            failure -> isNotFound(failure) ? check.apply(failure) : failedFuture(failure));
+            failure -> {
+              if (isOutage(Failures.refusal(failure))) {
+                homes.doubt(collection);
+              }
+              return isNotFound(failure) ? check.apply(failure) : failedFuture(failure);
+            });
   }
 
   /** Has an outage say which cell it is in. */
@@ -386,14 +391,16 @@ public final class CellRouter implements HttpService {
     return call.exceptionallyCompose(
         failure -> {
           TidemarkException refusal = Failures.refusal(failure);
-          boolean outage =
-              refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.TIMEOUT;
           return failedFuture(
-              outage
+              isOutage(refusal)
                   ? new TidemarkException(
                       refusal.code(), "cell " + cell + ": " + refusal.getMessage())
                   : refusal);
         });
+  }
+
+  private static boolean isOutage(TidemarkException refusal) {
+    return refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.TIMEOUT;
   }
 
   private static boolean isNotFound(Throwable failure) {

@@ -9,7 +9,10 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.wire.Failures;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,16 +22,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a collection's cell. Every node already knows its own cell's names, so one node of each
  * cell is asked, and no coordinator. That is only a hint: the directory has the last word on any
- * name that a cell does not have.
+ * name that a cell does not have. While it cannot answer, the cells' catalogs are asked.
  */
 final class HomeFinder {
   /** A cell that is silent holds a look-up back for this long. */
   private static final long HINT_MS = 3 * OtherCells.HEDGE_MS;
 
   private static final long LOOK_UP_MS = 3_000;
+  private static final long CATALOG_MS = 1_000;
+
+  /** How often the home of one name is checked while its cell fails. */
+  private static final long DOUBT_MS = 1_000;
+
+  /** The way to the cells, this node's own among them. */
+  interface Peers {
+    /** Asks a node's memory. */
+    CompletableFuture<Home> find(String cell, String collection);
+
+    /** Asks a leading coordinator. */
+    <R> CompletableFuture<R> ask(Home home, Call<R> call, long timeoutMs);
+
+    @Nullable Cells cells();
+  }
 
   private final Directory own;
-  private final OtherCells others;
+  private final Peers others;
 
   /**
    * A home, and the revision of the list of cells under which it was asked for. Its entries count
@@ -51,7 +69,9 @@ final class HomeFinder {
 
   private final Map<String, Heard> homes = new ConcurrentHashMap<>();
 
-  HomeFinder(Directory own, OtherCells others) {
+  private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+
+  HomeFinder(Directory own, Peers others) {
     this.own = own;
     this.others = others;
   }
@@ -135,13 +155,51 @@ final class HomeFinder {
   CompletableFuture<Home> lookUp(String collection) {
     return others
         .ask(Home.in(CellId.FIRST.name()), new Call.LookUp(DraftName.owner(collection)), LOOK_UP_MS)
-        .handle(
-            (home, failure) -> {
-              if (failure != null) {
-                throw explained(collection, Failures.refusal(failure));
-              }
-              return bound(collection, home);
-            });
+        .exceptionallyCompose(failure -> askCatalogs(collection, Failures.refusal(failure)))
+        .thenApply(home -> bound(collection, home));
+  }
+
+  /**
+   * No node knows a sleeper, which has no copies. Its writes would otherwise fail while the first
+   * cell is down ({@code HomeFinderTest}).
+   */
+  private CompletableFuture<Call.Home> askCatalogs(
+      String collection, TidemarkException ofDirectory) {
+    Cells cells = others.cells();
+    if (cells == null || !ofDirectory.code().retryable()) {
+      return CompletableFuture.failedFuture(ofDirectory);
+    }
+
+    var found = new CompletableFuture<Call.Home>();
+    var question = new Call.Confirm(List.of(DraftName.owner(collection)));
+    var answers = new ArrayList<CompletableFuture<?>>();
+    for (Cells.Member cell : cells.met()) {
+      var home = new Call.Home(cell.name(), 0, cells.revision());
+      answers.add(
+          others
+              .ask(Home.in(cell.name()), question, CATALOG_MS)
+              .thenApply(has -> has.ids().getFirst() != 0 && found.complete(home)));
+    }
+    var _ =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+            .whenComplete(
+                (_, _) -> found.completeExceptionally(explained(collection, ofDirectory)));
+    return found;
+  }
+
+  /**
+   * Checks the home of a name whose cell has failed a call, for the sake of the next. The name may
+   * have left that cell, which cannot say so while it is down ({@code HomeFinderTest}).
+   */
+  void doubt(String name) {
+    String collection = DraftName.owner(name);
+    if (doubted.add(collection)) {
+      var _ =
+          lookUp(collection)
+              .whenCompleteAsync(
+                  (_, _) -> doubted.remove(collection),
+                  CompletableFuture.delayedExecutor(DOUBT_MS, TimeUnit.MILLISECONDS));
+    }
   }
 
   /** Takes in the directory's word. */
@@ -161,11 +219,9 @@ final class HomeFinder {
   }
 
   private static TidemarkException explained(String collection, TidemarkException refusal) {
-    return refusal.code().retryable()
-        ? new TidemarkException(
-            refusal.code(),
-            "no cell that answers has %s, and the directory cannot say if it exists: %s"
-                .formatted(collection, refusal.getMessage()))
-        : refusal;
+    return new TidemarkException(
+        refusal.code(),
+        "no cell that answers has %s, and the directory cannot say if it exists: %s"
+            .formatted(collection, refusal.getMessage()));
   }
 }

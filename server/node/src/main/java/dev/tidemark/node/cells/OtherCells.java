@@ -28,13 +28,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reaches other cells through their query nodes: a collection's entries where those are known, and
  * otherwise the cell's gateways. No node talks to another cell's coordinators, so a group's
  * connections do not grow with the service.
  */
-final class OtherCells {
+final class OtherCells implements HomeFinder.Peers {
   static final long HEDGE_MS = 100;
 
   /** For a search that waits for a change. */
@@ -66,7 +67,13 @@ final class OtherCells {
     this.greeter = new Greeter(wire, link, cell -> greet(Home.in(cell)));
   }
 
-  CompletableFuture<Home> find(String cell, String collection) {
+  @Override
+  public @Nullable Cells cells() {
+    return link.cells();
+  }
+
+  @Override
+  public CompletableFuture<Home> find(String cell, String collection) {
     var find = new CellProtocol.Find(meant(cell), collection);
     return race(Home.in(cell), CellProtocol.FIND, find, HEDGE_MS, QUICK_TIMEOUT_MS);
   }
@@ -76,7 +83,8 @@ final class OtherCells {
    * has just answered, since of two copies of a drop the second would be refused, and might answer
    * first.
    */
-  <R> CompletableFuture<R> ask(Home home, Call<R> call, long timeoutMs) {
+  @Override
+  public <R> CompletableFuture<R> ask(Home home, Call<R> call, long timeoutMs) {
     Cells cells = link.cells();
     if (cells == null || cells.isSelf(home.cell())) {
       return link.call(call, timeoutMs);

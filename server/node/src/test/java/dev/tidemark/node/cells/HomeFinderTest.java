@@ -3,19 +3,67 @@ package dev.tidemark.node.cells;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class HomeFinderTest {
+class HomeFinderTest implements HomeFinder.Peers {
   private static final Home OLD =
       new Home("first", List.of(new CellProtocol.Entry("old:1", "http://old:2")));
 
-  private final HomeFinder homes = new HomeFinder(new Directory(), null);
+  private final HomeFinder homes = new HomeFinder(new Directory(), this);
+
+  /** No node knows any collection. */
+  @Override
+  public CompletableFuture<Home> find(String cell, String collection) {
+    return CompletableFuture.completedFuture(Home.in(cell));
+  }
+
+  /** The first cell is down, and each other has one sleeper. */
+  @Override
+  public <R> CompletableFuture<R> ask(Home home, Call<R> call, long timeoutMs) {
+    if (home.cell().equals("first")) {
+      return CompletableFuture.failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, "down"));
+    }
+    List<Long> id = List.of(call.equals(new Call.Confirm(List.of("in-" + home.cell()))) ? 1L : 0L);
+    return CompletableFuture.completedFuture(
+        call.replyType().cast(new Call.Confirmed(id, id, List.of())));
+  }
+
+  @Override
+  public Cells cells() {
+    var east = new CellId("east", 7, 0);
+    return new Cells(
+        east,
+        1,
+        Stream.of(CellId.FIRST, east, new CellId("west", 8, 0))
+            .map(id -> new Cells.Member(id, List.of("n:1"), false))
+            .toList());
+  }
+
+  @Test
+  void sleepersAreFoundWhileTheFirstCellIsDown() {
+    assertThat(homes.find(cells(), "in-east")).isCompletedWithValue(Home.in("east"));
+    assertThat(homes.find(cells(), "in-west/draft")).isCompletedWithValue(Home.in("west"));
+    assertThat(homes.find(cells(), "unknown").exceptionNow())
+        .hasMessageContaining("the directory cannot say");
+  }
+
+  @Test
+  void aNameIsSoughtAgainWhenItsCellFails() {
+    homes.remember(cells(), "in-west", OLD);
+    homes.doubt("in-west");
+    assertThat(homes.find(cells(), "in-west")).isCompletedWithValue(Home.in("west"));
+  }
 
   private static Cells list(long revision, String gateway) {
     return new Cells(

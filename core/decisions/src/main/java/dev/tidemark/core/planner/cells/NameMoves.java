@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +114,7 @@ final class NameMoves {
   void decide(CellReport report, List<String> names, List<Cells.Clash> clashes) {
     var used = new HashSet<>(names);
     clashes.forEach(clash -> used.add(clash.name()));
+    var moved = new ArrayList<String>();
     new LinkedHashMap<>(moves)
         .forEach(
             (name, move) -> {
@@ -132,7 +134,12 @@ final class NameMoves {
               } else if (directory.home(name).filter(move.from()::equals).isPresent()) {
                 membership.release(report, List.of(unused));
                 planner.record(new CatalogRecord.Bound(move.to(), List.of(name)));
+                moved.add(name);
               }
             });
+
+    if (!moved.isEmpty()) {
+      membership.voidHomes(); // Nodes may have looked the old ones up meanwhile.
+    }
   }
 }

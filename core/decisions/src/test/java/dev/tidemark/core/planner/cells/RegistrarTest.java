@@ -82,6 +82,29 @@ class RegistrarTest {
         .isTrue();
   }
 
+  @Test
+  void aVoidHomeStaysVoidAfterABreakInTheFirstCell() {
+    east.join(first);
+    Call.Home late = first.bind("shop", "east");
+    assertThat(refusal(() -> first.bind("shop", "first"))).isEqualTo(ErrorCode.BEHIND);
+    east.join(first).join(first);
+    first.create("shop", first.bind("shop", "first"));
+    east.join(first.forced(4 * BASE));
+
+    assertThat(refusal(() -> east.create("shop", late))).isEqualTo(ErrorCode.BEHIND);
+  }
+
+  @Test
+  void aHomeThatWasLookedUpDuringAMoveIsVoidAfterIt() {
+    east.join(first);
+    first.bind("shop", "east");
+    assertThat(refusal(() -> first.bind("shop", "first"))).isEqualTo(ErrorCode.BEHIND);
+    Call.Home during = first.registrar.lookUp("shop");
+    east.join(first).join(first);
+
+    assertThat(first.membership.cells().homesFrom()).isGreaterThan(during.revision());
+  }
+
   private Group copyBesideTheFirst() {
     long live = first.coordinators.group();
     var origin = Provenance.ofRestore(new Provenance.BackupId(live, 1, 1), List.of(live));
