@@ -11,7 +11,9 @@ public final class EngineException extends RuntimeException {
   public enum Kind {
     /** The caller's: JSON-RPC's "invalid params". */
     BAD_INPUT,
-    /** The engine's, which goes on running. */
+    /** Its reply was longer than a node takes. */
+TOO_LARGE,
+/** The engine's, which goes on running. */
     FAILED,
     /** The process is gone, with all that it held. */
     ENDED

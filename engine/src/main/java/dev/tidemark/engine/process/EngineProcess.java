@@ -1,5 +1,10 @@
 package dev.tidemark.engine.process;
 
+import org.apache.lucene.util.IOConsumer;
+import tools.jackson.core.JsonParser;
+import java.io.SequenceInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Json;
@@ -37,6 +42,11 @@ import tools.jackson.core.JacksonException;
  */
 public final class EngineProcess implements AutoCloseable {
   private static final int INVALID_PARAMS = -32602;
+
+  /** An entry keeps no more than this of one collection's partial results. */
+  private static final int MAX_REPLY_BYTES = 48 << 20;
+
+  private static final int MAX_LOGGED_BYTES = 64 << 10;
 
   /** How long its last replies may take to be read, if an unknown child holds its output open. */
   private static final long LAST_REPLIES_MS = 1_000;
@@ -101,7 +111,7 @@ public final class EngineProcess implements AutoCloseable {
     Thread.ofPlatform()
         .daemon()
         .name("engine-log")
-        .start(() -> eachLine(process.errorReader(UTF_8), log));
+        .start(() -> eachLine(process.getErrorStream(), line -> log(line.readNBytes(MAX_LOGGED_BYTES))));
     var read = new CompletableFuture<Boolean>();
     Thread.ofPlatform().daemon().name("engine-replies").start(() -> readReplies(read));
     Thread.ofPlatform().daemon().name("engine-end").start(() -> awaitEnd(writer, read));
@@ -210,25 +220,32 @@ public final class EngineProcess implements AutoCloseable {
   /** A process whose replies can no longer be read is of no use. */
   private void readReplies(CompletableFuture<Boolean> read) {
     try {
-      eachLine(process.inputReader(UTF_8), this::received);
+      eachLine(process.getInputStream(), this::received);
     } finally {
       read.complete(true);
       killAll();
     }
   }
 
-  private void received(String line) {
-    Optional<Reply> parsed = parse(line);
+  private void log(byte[] line) {
+    log.accept(new String(line, 0, Math.min(line.length, MAX_LOGGED_BYTES), UTF_8));
+  }
+
+  private void received(OutputLines rest) throws IOException {
+    byte[] line = rest.readNBytes(MAX_REPLY_BYTES);
+    boolean tooLong = rest.hasMoreInLine();
+    Optional<Reply> parsed = tooLong ? skim(line, rest).flatMap(EngineProcess::parse) : parse(line);
     Unanswered call = parsed.map(Reply::id).map(unanswered::get).orElse(null);
     if (call == null) {
-      log.accept(line);
-      return;
+      log(line); return;
     }
     excuseOthers(parsed.get().id(), call);
     unanswered.remove(parsed.get().id());
     Failure failure = parsed.get().error();
-    if (failure != null) {
-      Kind kind = failure.code() == INVALID_PARAMS ? Kind.BAD_INPUT : Kind.FAILED;
+    if (tooLong) {
+      String why = "gave a result of more than %d MiB; ask it for less".formatted(MAX_REPLY_BYTES >> 20);
+      call.reply().completeExceptionally(new EngineException(Kind.TOO_LARGE, why));
+    } else if (failure != null) { Kind kind = failure.code() == INVALID_PARAMS ? Kind.BAD_INPUT : Kind.FAILED;
       call.reply()
           .completeExceptionally(new EngineException(kind, String.valueOf(failure.message())));
     } else {
@@ -259,10 +276,44 @@ public final class EngineProcess implements AutoCloseable {
     }
   }
 
+  /**
+   * A line with null for all but its version and id, which may come after the result. Read whole, one
+   * large result ended the node ({@code SupervisedEngineTest}).
+   */
+  private static Optional<byte[]> skim(byte[] start, InputStream rest) {
+    var members = new HashMap<String, Object>();
+    try (JsonParser in = Json.REPLIES.createParser(new SequenceInputStream(new ByteArrayInputStream(start), rest))) {
+      in.nextToken();
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        in.nextToken();
+        switch (name) {
+          case "id" -> members.put(name, in.getValueAsLong());
+          case "jsonrpc" -> members.put(name, in.getValueAsString());
+          case "method", "result", "error" -> members.put(name, NULL);
+          default -> {}
+        }
+        in.skipChildren();
+      }
+      return Optional.of(Json.write(members));
+    } catch (JacksonException strayOutput) {
+      return Optional.empty();
+    }
+  }
+
+  /** Bytes that are not UTF-8 must not reach a client. Most lines are ASCII, and need no copy. */
+  private static byte[] wellFormed(byte[] line) {
+    for (byte each : line) {
+      if (each < 0) {
+        return new String(line, UTF_8).getBytes(UTF_8);
+      }
+    }
+    return line;
+  }
+
   /** A JSON logger's line may well have the call's id, so an id alone makes no reply. */
-  private static Optional<Reply> parse(String line) {
+  private static Optional<Reply> parse(byte[] line) {
     try {
-      return Optional.ofNullable(Json.readReply(line.getBytes(UTF_8), Members.class))
+      return Optional.ofNullable(Json.readReply(wellFormed(line), Members.class))
           .filter(Members::isReply)
           .flatMap(
               members ->
@@ -310,10 +361,12 @@ public final class EngineProcess implements AutoCloseable {
     }
   }
 
-  private static void eachLine(BufferedReader text, Consumer<String> action) {
-    try (text) {
-      text.lines().forEach(action);
-    } catch (IOException | UncheckedIOException gone) {
+  private static void eachLine(InputStream output, IOConsumer<OutputLines> action) {
+    try (output) {
+      for (var lines = new OutputLines(output); lines.nextLine(); ) {
+        action.accept(lines);
+      }
+    } catch (IOException gone) {
       // The same as the end of its output.
     }
   }

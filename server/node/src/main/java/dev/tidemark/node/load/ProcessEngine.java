@@ -55,6 +55,8 @@ public final class ProcessEngine implements ServingEngine {
    */
   private static final int MAX_SEARCHES = 256;
 
+private static final int UNPACED_BYTES = 1 << 20;
+
   private final String name;
   private final SupervisedEngine engine;
   private final EngineTurns turns;
@@ -265,7 +267,14 @@ public final class ProcessEngine implements ServingEngine {
 
   private CompletableFuture<RawJson> judged(
       CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<RawJson> call) {
-    return named(noted(spec, query, beside, call), ErrorCode.BAD_REQUEST);
+    return named(noted(spec, query, beside, call.thenApply(ProcessEngine::paced)), ErrorCode.BAD_REQUEST); }
+
+  /** It runs on the thread that reads replies, so the next waits until the last ones' heap is free. */
+  private static RawJson paced(RawJson result) {
+    if (result.bytes().length > UNPACED_BYTES) {
+      Garbage.OF_THIS_PROCESS.awaitRoom();
+    }
+    return result;
   }
 
   private <T> CompletableFuture<T> noted(
@@ -321,10 +330,11 @@ public final class ProcessEngine implements ServingEngine {
     return call.exceptionallyCompose(
         failure -> {
           EngineException.Kind kind = EngineException.kindOf(failure);
-          String how = kind == EngineException.Kind.ENDED ? " " : " says: ";
+          String how = kind == EngineException.Kind.ENDED || kind == EngineException.Kind.TOO_LARGE ? " " : " says: ";
+ErrorCode code = switch (kind) { case BAD_INPUT -> ofBadInput; case TOO_LARGE -> ErrorCode.TOO_LARGE; case FAILED, ENDED -> ErrorCode.UNAVAILABLE; };
           return CompletableFuture.failedFuture(
               new TidemarkException(
-                  kind == EngineException.Kind.BAD_INPUT ? ofBadInput : ErrorCode.UNAVAILABLE,
+                  code,
                   "the engine " + name + how + Failures.unwrap(failure).getMessage()));
         });
   }
