@@ -5,12 +5,14 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tidemark.model.StoredObject;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +60,16 @@ public final class Scratch implements AutoCloseable {
     return file;
   }
 
+  /**
+   * Throws if the disk has changed any of its files. An output gets its checksum from what is read
+   * back, so this must come between that and saving it ({@code ScratchTest}).
+   */
+  public synchronized void requireIntact() throws IOException {
+    for (File file : files) {
+      file.requireIntact();
+    }
+  }
+
   /** A thread that still builds in it fails. */
   @Override
   public synchronized void close() {
@@ -65,9 +77,12 @@ public final class Scratch implements AutoCloseable {
     List.copyOf(files).forEach(File::delete);
   }
 
+  private record Block(long position, int length, int crc32c) {}
+
   /** It is written by calls and not through its mapping, where a full disk would be a signal. */
   final class File {
     private final FileChannel channel;
+    private final List<Block> blocks = new ArrayList<>();
 
     @SuppressWarnings("MustBeClosedChecker") // Deleting the file closes it.
     private final Arena mappings = Arena.ofShared();
@@ -76,10 +91,47 @@ public final class Scratch implements AutoCloseable {
       this.channel = channel;
     }
 
-    void write(long position, ByteBuffer bytes) throws IOException {
+    void append(ByteBuffer bytes) throws IOException {
+      blocks.add(
+          write(
+              blocks.isEmpty() ? 0 : blocks.getLast().position() + blocks.getLast().length(),
+              bytes));
+    }
+
+    void overwriteStart(byte[] bytes) throws IOException {
+      for (int at = 0, done = 0; done < bytes.length; at++) {
+        Block old = blocks.get(at);
+        int count = Math.min(old.length(), bytes.length - done);
+        blocks.set(
+            at,
+            write(done, read(old, ByteBuffer.allocate(old.length())).put(0, bytes, done, count)));
+        done += count;
+      }
+    }
+
+    private Block write(long position, ByteBuffer bytes) throws IOException {
+      var block = new Block(position, bytes.remaining(), StoredObject.checksum(bytes.duplicate()));
       for (long at = position; bytes.hasRemaining(); ) {
         at += channel.write(bytes, at);
       }
+      return block;
+    }
+
+    void requireIntact() throws IOException {
+      var buffer = ByteBuffer.allocate(blocks.stream().mapToInt(Block::length).max().orElse(0));
+      for (Block block : blocks) {
+        read(block, buffer);
+      }
+    }
+
+    private ByteBuffer read(Block block, ByteBuffer into) throws IOException {
+      into.clear().limit(block.length());
+      while (into.hasRemaining() && channel.read(into, block.position() + into.position()) >= 0) {}
+      if (into.flip().remaining() != block.length()
+          || StoredObject.checksum(into.duplicate()) != block.crc32c()) {
+        throw new IOException("a file went bad on the worker's disk while it was built");
+      }
+      return into;
     }
 
     ByteBuffer map(long length) throws IOException {

@@ -113,7 +113,7 @@ public final class SpillOutput extends DataOutput {
       return;
     }
     try {
-      flush().write(0, ByteBuffer.wrap(bytes));
+      flush().overwriteStart(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -137,9 +137,16 @@ public final class SpillOutput extends DataOutput {
     return read();
   }
 
-  /** Empties it, and gives its room back. */
+  /**
+   * Empties it, and gives its room back. It throws if what was read of it may have been damaged.
+   */
   public void discard() {
     if (file != null) {
+      try {
+        file.requireIntact();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       file.delete();
     }
     file = null;
@@ -176,7 +183,7 @@ public final class SpillOutput extends DataOutput {
     file = target;
     for (int from = 0; from < buffered; from += FILE_BUFFER_BYTES) {
       int count = Math.min(FILE_BUFFER_BYTES, buffered - from);
-      target.write((long) inFile + from, ByteBuffer.wrap(buffer, from, count));
+      target.append(ByteBuffer.wrap(buffer, from, count));
     }
     inFile = size();
     buffered = 0;

@@ -12,8 +12,8 @@ public final class EngineException extends RuntimeException {
     /** The caller's: JSON-RPC's "invalid params". */
     BAD_INPUT,
     /** Its reply was longer than a node takes. */
-TOO_LARGE,
-/** The engine's, which goes on running. */
+    TOO_LARGE,
+    /** The engine's, which goes on running. */
     FAILED,
     /** The process is gone, with all that it held. */
     ENDED

@@ -1,20 +1,16 @@
 package dev.tidemark.engine.process;
 
-import org.apache.lucene.util.IOConsumer;
-import tools.jackson.core.JsonParser;
-import java.io.SequenceInputStream;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.process.EngineException.Kind;
 import dev.tidemark.model.TidemarkException;
-import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -33,8 +29,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 
 /**
  * One run of an engine's command, which speaks JSON-RPC 2.0 on its standard input and output, one
@@ -111,7 +109,9 @@ public final class EngineProcess implements AutoCloseable {
     Thread.ofPlatform()
         .daemon()
         .name("engine-log")
-        .start(() -> eachLine(process.getErrorStream(), line -> log(line.readNBytes(MAX_LOGGED_BYTES))));
+        .start(
+            () ->
+                eachLine(process.getErrorStream(), line -> log(line.readNBytes(MAX_LOGGED_BYTES))));
     var read = new CompletableFuture<Boolean>();
     Thread.ofPlatform().daemon().name("engine-replies").start(() -> readReplies(read));
     Thread.ofPlatform().daemon().name("engine-end").start(() -> awaitEnd(writer, read));
@@ -237,15 +237,18 @@ public final class EngineProcess implements AutoCloseable {
     Optional<Reply> parsed = tooLong ? skim(line, rest).flatMap(EngineProcess::parse) : parse(line);
     Unanswered call = parsed.map(Reply::id).map(unanswered::get).orElse(null);
     if (call == null) {
-      log(line); return;
+      log(line);
+      return;
     }
     excuseOthers(parsed.get().id(), call);
     unanswered.remove(parsed.get().id());
     Failure failure = parsed.get().error();
     if (tooLong) {
-      String why = "gave a result of more than %d MiB; ask it for less".formatted(MAX_REPLY_BYTES >> 20);
+      String why =
+          "gave a result of more than %d MiB; ask it for less".formatted(MAX_REPLY_BYTES >> 20);
       call.reply().completeExceptionally(new EngineException(Kind.TOO_LARGE, why));
-    } else if (failure != null) { Kind kind = failure.code() == INVALID_PARAMS ? Kind.BAD_INPUT : Kind.FAILED;
+    } else if (failure != null) {
+      Kind kind = failure.code() == INVALID_PARAMS ? Kind.BAD_INPUT : Kind.FAILED;
       call.reply()
           .completeExceptionally(new EngineException(kind, String.valueOf(failure.message())));
     } else {
@@ -277,12 +280,13 @@ public final class EngineProcess implements AutoCloseable {
   }
 
   /**
-   * A line with null for all but its version and id, which may come after the result. Read whole, one
-   * large result ended the node ({@code SupervisedEngineTest}).
+   * A line with null for all but its version and id, which may come after the result. Read whole,
+   * one large result ended the node ({@code SupervisedEngineTest}).
    */
   private static Optional<byte[]> skim(byte[] start, InputStream rest) {
     var members = new HashMap<String, Object>();
-    try (JsonParser in = Json.REPLIES.createParser(new SequenceInputStream(new ByteArrayInputStream(start), rest))) {
+    try (JsonParser in =
+        Json.REPLIES.createParser(new SequenceInputStream(new ByteArrayInputStream(start), rest))) {
       in.nextToken();
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         in.nextToken();

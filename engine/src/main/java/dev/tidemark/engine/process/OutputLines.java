@@ -60,6 +60,4 @@ final class OutputLines extends InputStream {
   private static boolean isLineEnd(byte each) {
     return each == '\n' || each == '\r';
   }
-
-  
 }

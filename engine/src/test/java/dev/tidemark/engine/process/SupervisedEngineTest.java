@@ -49,19 +49,27 @@ class SupervisedEngineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{'jsonrpc':'2.0','id':$id,'result':['#']}", "{'result':'#','id':$id,'jsonrpc':'2.0'}"})
+  @ValueSource(
+      strings = {
+        "{'jsonrpc':'2.0','id':$id,'result':['#']}",
+        "{'result':'#','id':$id,'jsonrpc':'2.0'}"
+      })
   void aReplyPastTheLimitFailsOnlyItsCall(String reply) throws Exception {
     String[] around = reply.replace("'", "\\\"").split("#", 2);
     String print =
         "if [ $id = 1 ]; then printf \"%s\"; head -c %d /dev/zero | tr -c x x; echo \"%s\"; continue; fi"
             .formatted(around[0], 48 << 20, around[1]);
     try (var engine = start("", print, log::add)) {
-      assertThat(engine.merge(MERGE)).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("more than 48 MiB");
+      assertThat(engine.merge(MERGE))
+          .failsWithin(PATIENCE)
+          .withThrowableThat()
+          .withMessageContaining("more than 48 MiB");
       assertThat(engine.merge(MERGE).get()).hasToString("6");
     }
   }
 
-  @Test void aResultMayBeAnyJson() throws Exception {
+  @Test
+  void aResultMayBeAnyJson() throws Exception {
     String result =
         "{\"%s\":%s%s%s}"
             .formatted("k".repeat(60_000), "[".repeat(600), "7".repeat(1_200), "]".repeat(600));

@@ -117,6 +117,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   void start(String address, String url) {
     keeper.listensAt(address, url);
     control.start();
+    loader.verifyFiles(object -> post(() -> keeper.damaged(object)));
   }
 
   /** A search could not be answered at once, and may have to be hedged or timed out. */
@@ -284,7 +285,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       List<OpenObject> open = loader.keepPatched(piece, objects);
       control.add(() -> keeper.built(opening, piece));
       return open;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       keeper.refund(charge);
       throw e;
     }

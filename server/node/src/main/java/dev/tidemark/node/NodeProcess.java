@@ -89,6 +89,7 @@ public final class NodeProcess implements AutoCloseable {
     EventLog events = data.own(new EventLog(config.eventLog()));
     loader =
         data.own(new Loader(engines, store, config.dir().resolve("cache"), wire.faults(), events));
+    wire.health().warn(loader::damage);
     threads = data.own(new SearchThreads(config.cores()));
 
     long incarnation = new SecureRandom().nextLong();
@@ -103,7 +104,14 @@ public final class NodeProcess implements AutoCloseable {
     Directory directory = shell.keeper.directory();
     var merges = new EngineMerges(wire, directory, engines);
     shards =
-        new ShardServer(config.id(), shell.keeper, engines, merges, loader.parkedSlices(), threads);
+        new ShardServer(
+            config.id(),
+            shell.keeper,
+            engines,
+            merges,
+            loader.parkedSlices(),
+            threads,
+            loader::suspectFiles);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches =
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);

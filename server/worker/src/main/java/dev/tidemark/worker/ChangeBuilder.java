@@ -157,7 +157,9 @@ final class ChangeBuilder implements AutoCloseable {
             rewrite.run(source, scratch, outputs);
             return outputs;
           });
-      return outputs.finish();
+      List<Content> built = outputs.finish();
+      scratch.requireIntact();
+      return built;
     }
   }
 
@@ -268,7 +270,9 @@ final class ChangeBuilder implements AutoCloseable {
       var segments = new SegmentBuilder(engine, rules, scratch);
       BuiltIndex built =
           fetcher.with(List.of(), source -> segments.rebuild(content, field, source));
-      return uploader.uploadIndex(refresh.apply(rules), built);
+      Index index = uploader.uploadIndex(refresh.apply(rules), built);
+      scratch.requireIntact();
+      return index;
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.ObjectParts;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.BlockChecksums;
+import dev.tidemark.store.Checksums;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.cache.Hold;
@@ -72,16 +74,7 @@ final class Fetcher {
    */
   <T> T with(List<StoredObject> objects, List<StoredObject> shared, Use<T> use) throws IOException {
     try (var source = new Cached(Set.copyOf(shared))) {
-      try {
-        source.prefetch(objects);
-        return use.apply(source);
-      } catch (UncheckedIOException e) {
-        source.doubt();
-        throw e.getCause();
-      } catch (IOException | RuntimeException e) {
-        source.doubt();
-        throw e;
-      }
+      return source.passTo(objects, use);
     }
   }
 
@@ -90,8 +83,7 @@ final class Fetcher {
    */
   <T> T withFromStore(List<StoredObject> objects, Use<T> use) throws IOException {
     try (var source = new FromStore()) {
-      source.prefetch(objects);
-      return use.apply(source);
+      return source.passTo(objects, use);
     }
   }
 
@@ -114,6 +106,34 @@ final class Fetcher {
     }
 
     abstract ByteBuffer fetch(StoredObject object) throws IOException;
+
+    /** Reads its files through again. */
+    abstract boolean hasBadFile() throws IOException;
+
+    /**
+     * A file can go bad while it is mapped. Neither the result nor a refusal of the rows may then
+     * stand, since a new checksum would vouch for the damage ({@code FetcherTest}).
+     */
+    <T> T passTo(List<StoredObject> objects, Use<T> use) throws IOException {
+      T result;
+      try {
+        prefetch(objects);
+        result = use.apply(this);
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      } catch (RuntimeException | InternalError e) {
+        requireGoodFiles();
+        throw e;
+      }
+      requireGoodFiles();
+      return result;
+    }
+
+    private void requireGoodFiles() throws IOException {
+      if (hasBadFile()) {
+        throw new IOException("a file went bad on the worker's disk while it was read");
+      }
+    }
 
     @Override
     public void prefetch(List<StoredObject> objects) throws IOException {
@@ -163,12 +183,12 @@ final class Fetcher {
     private final Map<StoredObject, Hold> holds = new HashMap<>();
     private boolean closed;
 
-    /** A split reads its inputs once for each output. Shared ones were checked when they came. */
+    /** A split reads its inputs once for each output. The cache checks those in files. */
     private final Set<StoredObject> checked = ConcurrentHashMap.newKeySet();
 
     Cached(Set<StoredObject> shared) {
       this.shared = shared;
-      checked.addAll(shared);
+
       shared.forEach(object -> holds.put(object, cache.hold(object)));
     }
 
@@ -186,6 +206,7 @@ final class Fetcher {
         return ByteBuffer.wrap(bytes);
       }
       Path file = hold(object).fetch(Peers.NONE, _ -> {});
+      checked.add(object);
       // Linux gives a process 65,530 mappings, and the JVM ends without one.
       return object.isSmall() && takeHeapFor(object)
           ? ByteBuffer.wrap(Files.readAllBytes(file))
@@ -194,8 +215,11 @@ final class Fetcher {
 
     @Override
     public ByteBuffer readIntact(StoredObject object) throws IOException {
-      ByteBuffer bytes = checked.contains(object) ? read(object) : super.readIntact(object);
-      checked.add(object);
+      ByteBuffer bytes = read(object);
+      if (!checked.contains(object)) {
+        InvalidObjectException.requireIntact(object, bytes);
+        checked.add(object);
+      }
       return bytes;
     }
 
@@ -258,9 +282,9 @@ final class Fetcher {
       return holds.computeIfAbsent(object, cache::hold);
     }
 
-    /** A file that has gone bad on the disk must not fail the job's every attempt. */
-    synchronized void doubt() {
-      holds.values().forEach(Hold::doubt);
+    @Override
+    synchronized boolean hasBadFile() throws IOException {
+      return threads.map(List.copyOf(holds.values()), Hold::hasGoneBad).contains(true);
     }
 
     @Override
@@ -275,6 +299,9 @@ final class Fetcher {
   }
 
   private final class FromStore extends Inputs {
+    private final Map<Path, StoredObject> files = new HashMap<>();
+    private boolean closed;
+
     @Override
     ByteBuffer fetch(StoredObject object) throws IOException {
       if (takeHeapFor(object)) {
@@ -284,10 +311,36 @@ final class Fetcher {
       Path file = cache.newTemporary();
       try {
         store.download(object, file, _ -> {});
-        return map(object, file);
-      } finally {
-        Files.deleteIfExists(file);
+        return keep(object, file);
+      } catch (IOException | RuntimeException e) {
+        ObjectCache.delete(file);
+        throw e;
       }
+    }
+
+    /** A job that fails does not wait for its other fetches. */
+    private synchronized ByteBuffer keep(StoredObject object, Path file) throws IOException {
+      if (closed) {
+        throw new InterruptedIOException("its job has ended");
+      }
+      files.put(file, object);
+      return map(object, file);
+    }
+
+    @Override
+    synchronized boolean hasBadFile() throws IOException {
+      return threads
+          .map(
+              List.copyOf(files.entrySet()),
+              each -> Checksums.matches(each.getValue(), each.getKey()))
+          .contains(false);
+    }
+
+    @Override
+    public synchronized void close() {
+      closed = true;
+      files.keySet().forEach(ObjectCache::delete);
+      super.close();
     }
   }
 }

@@ -97,6 +97,7 @@ public final class WorkerProcess implements AutoCloseable {
     wire.health()
         .require(claim::whyUnclaimed)
         .warn(claim::warning)
+        .warn(cache::damage)
         .warn(scrub::warning)
         .warn(store::trouble);
     var runner =

@@ -54,7 +54,7 @@ final class WriteLane {
       return CompletableFuture.supplyAsync(
               () -> perform(() -> memory.with(weight.getAsLong(), write)), threads)
           .whenComplete((_, _) -> finished(collection, size));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       finished(collection, size);
       throw e;
     }

@@ -16,10 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a worker keeps from one job for the next. */
 class FetcherTest {
@@ -70,11 +73,48 @@ class FetcherTest {
         .isInstanceOf(LostObjectException.class);
   }
 
-  @Test
-  void aFileThatGoesBadOnTheDiskCostsOneAttempt() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void aFileThatWentBadBetweenJobsIsFetchedAgain(boolean large, boolean shared) throws IOException {
+    StoredObject object = large ? LARGE : SMALL;
+    job(object, object);
+    damageFiles();
+
+    byte first =
+        fetcher.with(
+            List.of(),
+            shared ? List.of(object) : List.of(),
+            source -> source.readIntact(object).get(0));
+
+    assertThat(first).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void oneThatGoesBadDuringAJobVoidsItsResultOrRefusal(boolean cached, boolean refuses)
+      throws IOException {
+    Fetcher.Use<Byte> use =
+        source -> {
+          ByteBuffer bytes = source.readIntact(LARGE);
+          damageFiles();
+          InvalidObjectException.require(!refuses, "these rows make no sense");
+          return bytes.get(0);
+        };
+
+    assertThatThrownBy(
+            () -> {
+              var _ = cached ? fetcher.with(List.of(), use) : fetcher.withFromStore(List.of(), use);
+            })
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("went bad");
     job(LARGE);
-    Files.write(cache.fileOf(LARGE), new byte[] {1}, StandardOpenOption.WRITE);
-    assertThatThrownBy(() -> job(LARGE)).isInstanceOf(InvalidObjectException.class);
-    job(LARGE);
+  }
+
+  private void damageFiles() throws IOException {
+    try (Stream<Path> files = Files.list(dir)) {
+      for (Path file : files.toList()) {
+        Files.write(file, new byte[] {1}, StandardOpenOption.WRITE);
+      }
+    }
   }
 }

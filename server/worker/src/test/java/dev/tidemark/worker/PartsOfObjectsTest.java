@@ -126,9 +126,12 @@ class PartsOfObjectsTest {
   @Test
   void aDiskThatFailsCostsOnlyTheAttempt() throws IOException {
     Files.delete(disk);
+    Files.createFile(disk); // A folder that is only missing would be made again.
+
     assertThatThrownBy(() -> compact(List.of(large), List.of()))
         .isInstanceOf(IOException.class)
         .isNotInstanceOf(LostObjectException.class);
+    Files.delete(disk);
     Files.createDirectories(disk);
     assertThat(compact(List.of(large), List.of()).rows().crc32c())
         .isEqualTo(large.content().rows().crc32c());

@@ -205,7 +205,7 @@ final class Search<P> {
           }
           try {
             event.run();
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | Error e) {
             end();
             caller.refuse(
                 e instanceof TidemarkException refusal

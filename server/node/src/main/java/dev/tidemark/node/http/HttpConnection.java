@@ -340,7 +340,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (!admitted.grant().role().allows(Access.SEARCH) && current.head.uri().startsWith("/v1/")) {
         outcome = outcome.thenApplyAsync(Reply::withoutRows, Thread::startVirtualThread);
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       outcome = CompletableFuture.failedFuture(e);
     }
     outcome.whenComplete(

@@ -18,7 +18,7 @@ final class Download<T> {
   private void run(Callable<T> request) {
     try {
       result.complete(request.call());
-    } catch (Exception e) {
+    } catch (Exception | Error e) {
       result.completeExceptionally(e);
     }
   }

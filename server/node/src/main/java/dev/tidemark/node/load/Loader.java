@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +104,7 @@ public final class Loader implements AutoCloseable {
   private final Map<StoredObject, Hold> pinned = new ConcurrentHashMap<>();
 
   private final Restorer restorer;
+  private final FileVerifier verifier = new FileVerifier();
   private final ExecutorService loads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("load-", 0).factory());
   private final ExecutorService frees =
@@ -125,6 +127,21 @@ public final class Loader implements AutoCloseable {
     this.restorer = new Restorer(store, cache, chores);
     this.faults = faults;
     this.events = events;
+  }
+
+  /** From now on, tells {@code damaged} of each resident object whose file has gone bad. */
+  public void verifyFiles(Consumer<StoredObject> damaged) {
+    verifier.start(damaged);
+  }
+
+  /** See {@link ObjectCache#damage}. */
+  public Optional<String> damage() {
+    return cache.damage();
+  }
+
+  /** Says that some mapped file could not be read, so that it is looked for at once. */
+  public void suspectFiles() {
+    verifier.hurry();
   }
 
   /** Starts a load, and gives {@code ended} null or why it failed, perhaps before it returns. */
@@ -152,6 +169,9 @@ public final class Loader implements AutoCloseable {
 
   private void enter(StoredObject object, Resident loaded) {
     resident.put(object, loaded);
+    if (loaded.file() != null && loaded.held().home() != Home.NATIVE) {
+      verifier.watch(object, loaded.file());
+    }
     chargedHeapBytes.addAndGet(heapCharge(object, loaded.held()));
   }
 
@@ -168,7 +188,7 @@ public final class Loader implements AutoCloseable {
         open.add(opened.held().open());
       }
       return open;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       objects.subList(0, open.size()).forEach(this::tryFree);
       throw e;
     }
@@ -184,7 +204,7 @@ public final class Loader implements AutoCloseable {
       hold.keepFor(0); // An earlier run may have left one of this name.
       return new Resident(
           engines.builtIn, memory.open(object, hold.write(bytes), true), hold, true);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       hold.close();
       throw e;
     }
@@ -254,11 +274,13 @@ public final class Loader implements AutoCloseable {
     StoredObject object = load.object();
     load.fetched();
     try {
-      // Each page of a pinned cursor opens its files anew, and must not read them through.
+      // Each page of a pinned cursor opens its files anew, and the cache has just verified them.
       return pinned.containsKey(object) && !load.spec().opaque()
           ? engines.builtIn.memory.open(object, hold.file(), true)
-          : engines.of(load.spec()).load(load.spec(), object, hold.file(), () -> mend(hold, peers));
-    } catch (IOException | RuntimeException e) {
+          : engines
+              .of(load.spec())
+              .load(load.spec(), object, hold.file(), () -> hold.fetch(peers, _ -> {}));
+    } catch (IOException | RuntimeException | Error e) {
       // A file that has gone bad on this disk says nothing about the store's, or about the engine.
       throw new CompletionException(
           isStillWhole(hold) ? e : new IOException("its local copy was bad", e));
@@ -266,17 +288,11 @@ public final class Loader implements AutoCloseable {
   }
 
   private static boolean isStillWhole(Hold hold) {
-    hold.doubt();
     try {
       return hold.check();
     } catch (IOException _) {
       return false;
     }
-  }
-
-  private static void mend(Hold hold, Peers peers) throws IOException {
-    hold.doubt();
-    hold.fetch(peers, _ -> {});
   }
 
   private synchronized void warn(StoredObject object, Throwable failure) {
@@ -404,12 +420,13 @@ public final class Loader implements AutoCloseable {
     Held held = resident(object).held();
     try {
       resident(object).engine().free(object, held);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       LOG.warn("Cannot free {}: {}", object.id(), e.toString());
       return false;
     }
     Resident freed = resident(object);
     resident.remove(object);
+    verifier.forget(object);
     chargedHeapBytes.addAndGet(-heapCharge(object, held));
     if (freed.file() != null) {
       freed.file().close();
@@ -457,6 +474,7 @@ public final class Loader implements AutoCloseable {
   /** Closes every object and keeps its file for the next run. No search may still be running. */
   @Override
   public void close() throws IOException {
+    verifier.close();
     for (ExecutorService threads : List.of(loads, frees, chores)) {
       threads.shutdownNow();
       threads.close();

@@ -68,7 +68,7 @@ final class ObjectMemory {
     try {
       return new Held(
           engine.open(ByteBuffer.wrap(bytes), object), Home.HEAP, ByteBuffer.wrap(bytes), null);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       heapBytes.release(bytes.length);
       throw e;
     }
@@ -93,7 +93,7 @@ final class ObjectMemory {
           Home.MAPPED,
           null,
           null);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       mappings.release();
       throw e;
     }
@@ -106,7 +106,7 @@ final class ObjectMemory {
       MemorySegment copy = arena.allocate(bytes.byteSize(), Long.BYTES).copyFrom(bytes);
       return new Held(
           engine.open(copy.asByteBuffer(), object), Home.NATIVE, copy.asByteBuffer(), arena);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       arena.close();
       throw e;
     }

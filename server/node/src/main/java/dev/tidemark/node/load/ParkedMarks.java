@@ -39,6 +39,8 @@ final class ParkedMarks implements AutoCloseable {
   }
 
   private Path newFile() {
+    var _ = dir.toFile().mkdir(); // It is mostly empty, so a cleaner may have taken it.
+
     return dir.resolve(Long.toString(names.incrementAndGet()));
   }
 

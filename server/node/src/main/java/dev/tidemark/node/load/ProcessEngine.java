@@ -55,7 +55,7 @@ public final class ProcessEngine implements ServingEngine {
    */
   private static final int MAX_SEARCHES = 256;
 
-private static final int UNPACED_BYTES = 1 << 20;
+  private static final int UNPACED_BYTES = 1 << 20;
 
   private final String name;
   private final SupervisedEngine engine;
@@ -267,9 +267,13 @@ private static final int UNPACED_BYTES = 1 << 20;
 
   private CompletableFuture<RawJson> judged(
       CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<RawJson> call) {
-    return named(noted(spec, query, beside, call.thenApply(ProcessEngine::paced)), ErrorCode.BAD_REQUEST); }
+    return named(
+        noted(spec, query, beside, call.thenApply(ProcessEngine::paced)), ErrorCode.BAD_REQUEST);
+  }
 
-  /** It runs on the thread that reads replies, so the next waits until the last ones' heap is free. */
+  /**
+   * It runs on the thread that reads replies, so the next waits until the last ones' heap is free.
+   */
   private static RawJson paced(RawJson result) {
     if (result.bytes().length > UNPACED_BYTES) {
       Garbage.OF_THIS_PROCESS.awaitRoom();
@@ -330,12 +334,19 @@ private static final int UNPACED_BYTES = 1 << 20;
     return call.exceptionallyCompose(
         failure -> {
           EngineException.Kind kind = EngineException.kindOf(failure);
-          String how = kind == EngineException.Kind.ENDED || kind == EngineException.Kind.TOO_LARGE ? " " : " says: ";
-ErrorCode code = switch (kind) { case BAD_INPUT -> ofBadInput; case TOO_LARGE -> ErrorCode.TOO_LARGE; case FAILED, ENDED -> ErrorCode.UNAVAILABLE; };
+          String how =
+              kind == EngineException.Kind.ENDED || kind == EngineException.Kind.TOO_LARGE
+                  ? " "
+                  : " says: ";
+          ErrorCode code =
+              switch (kind) {
+                case BAD_INPUT -> ofBadInput;
+                case TOO_LARGE -> ErrorCode.TOO_LARGE;
+                case FAILED, ENDED -> ErrorCode.UNAVAILABLE;
+              };
           return CompletableFuture.failedFuture(
               new TidemarkException(
-                  code,
-                  "the engine " + name + how + Failures.unwrap(failure).getMessage()));
+                  code, "the engine " + name + how + Failures.unwrap(failure).getMessage()));
         });
   }
 

@@ -18,6 +18,7 @@ import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.ParkedSlices;
 import dev.tidemark.node.load.View;
 import dev.tidemark.wire.Codec;
+import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Outcomes;
 import java.util.List;
@@ -83,14 +84,18 @@ public final class ShardServer implements Turns.Cores {
   private final Engines engines;
   private final EngineMerges merges;
   private final SearchThreads threads;
+  private final Runnable unreadable;
 
+  /** {@code unreadable} is run when a search could not read a mapped file. */
   public ShardServer(
       String self,
       ViewKeeper<View> keeper,
       Engines engines,
       EngineMerges merges,
       ParkedSlices parked,
-      SearchThreads threads) {
+      SearchThreads threads,
+      Runnable unreadable) {
+    this.unreadable = unreadable;
     this.parked = parked;
     this.self = self;
     this.keeper = keeper;
@@ -209,16 +214,18 @@ public final class ShardServer implements Turns.Cores {
 
   private CompletableFuture<List<Part<ShardResult>>> searchHeld(
       Ask ask, List<SliceId> views, List<PinnedSnapshot<View>> slices) {
-    CompletableFuture<List<Part<ShardResult>>> parts;
-    try {
-      parts =
-          ask.compile()
-              .apply(slices.getFirst().spec())
-              .search(new EngineSearch.Work(ask, slices, views));
-    } catch (RuntimeException e) {
-      parts = CompletableFuture.failedFuture(e);
-    }
-    return parts.whenComplete((_, _) -> slices.forEach(PinnedSnapshot::release));
+    // An unreadable mapped file gives an InternalError. It must fail the future like anything else,
+    // or the search is never answered and its slices are never freed (FailedSearchTest).
+    return CompletableFuture.completedFuture(slices.getFirst().spec())
+        .thenCompose(
+            spec -> ask.compile().apply(spec).search(new EngineSearch.Work(ask, slices, views)))
+        .whenComplete(
+            (_, failure) -> {
+              slices.forEach(PinnedSnapshot::release);
+              if (failure != null && Failures.unwrap(failure) instanceof InternalError) {
+                unreadable.run();
+              }
+            });
   }
 
   private CompletableFuture<Part<ShardResult>> searchParked(

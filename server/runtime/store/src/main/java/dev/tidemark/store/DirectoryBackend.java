@@ -80,7 +80,7 @@ final class DirectoryBackend implements Backend {
 
   @Override
   public void put(String key, Payload payload) throws IOException {
-    Path upload = uploads.resolve(UUID.randomUUID() + ".tmp");
+    Path upload = requireUploads().resolve(UUID.randomUUID() + ".tmp");
     try {
       try (FileChannel out = FileChannel.open(upload, CREATE_NEW, WRITE)) {
         write(key, payload, out);
@@ -90,6 +90,20 @@ final class DirectoryBackend implements Backend {
     } finally {
       Files.deleteIfExists(upload);
     }
+  }
+
+  /**
+   * The folder is mostly empty, so a cleaner may have taken it ({@code DirectoryStoreTest}). It is
+   * made again only beside the store's marks, which a bare mount point lacks.
+   */
+  private Path requireUploads() throws IOException {
+    if (Files.isDirectory(uploads)) {
+      return uploads;
+    }
+    if (!Files.isDirectory(root.resolve(StoreId.FOLDER))) {
+      throw new IOException("there is no store at " + root);
+    }
+    return Files.createDirectories(uploads);
   }
 
   private static void write(String key, Payload payload, FileChannel out) throws IOException {
@@ -123,7 +137,7 @@ final class DirectoryBackend implements Backend {
     @Override
     public Upload begin(String key) throws IOException {
       String name = URLEncoder.encode(key, UTF_8) + AFTER_KEY + UUID.randomUUID() + ".tmp";
-      Files.createFile(uploads.resolve(name));
+      Files.createFile(requireUploads().resolve(name));
       return new Upload(key, name, Instant.now());
     }
 
@@ -153,7 +167,7 @@ final class DirectoryBackend implements Backend {
     /** Their ages are not told, since {@link #STALE} ones are deleted anyway. */
     @Override
     public List<Upload> unfinished() throws IOException {
-      return sortedNames(uploads, "", "").stream()
+      return sortedNames(requireUploads(), "", "").stream()
           .filter(name -> name.indexOf(AFTER_KEY) > 0)
           .map(name -> new Upload(keyOf(name), name, Instant.now()))
           .toList();
@@ -191,11 +205,9 @@ final class DirectoryBackend implements Backend {
         file.close();
         throw e;
       }
-    } catch (NoSuchFileException e) {
-      if (!Files.isDirectory(uploads)) {
-        // An unmounted volume must not make every object look lost.
-        throw new IOException("there is no store at " + root, e);
-      }
+    } catch (NoSuchFileException _) {
+      requireUploads(); // An unmounted volume must not make every object look lost.
+
       return Optional.empty();
     }
   }
@@ -288,7 +300,7 @@ final class DirectoryBackend implements Backend {
 
   private void deleteStaleUploads() throws IOException {
     Instant cutoff = Instant.now().minus(STALE);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(uploads, "*.tmp")) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(requireUploads(), "*.tmp")) {
       for (Path file : files) {
         try {
           if (Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {

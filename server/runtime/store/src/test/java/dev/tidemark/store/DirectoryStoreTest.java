@@ -53,6 +53,16 @@ class DirectoryStoreTest extends StoreContract {
   }
 
   @Test
+  void itsEmptyFolderForUploadsIsMadeAgain() throws IOException {
+    store.mark(new StoreId(1, 1));
+    Files.delete(Path.of(location(), "uploads"));
+
+    store.put("1/1-again", Payload.of(new byte[1]));
+
+    assertThat(Path.of(location(), "1/1-again")).exists();
+  }
+
+  @Test
   void anUnmountedStoreHasLostNothing() throws IOException {
     Files.move(Path.of(location()), temp.resolve("elsewhere"));
 

@@ -149,7 +149,7 @@ public final class Connection {
     ByteBuf frame;
     try {
       frame = encode(Frame.REQUEST, method.id(), number, method.request(), request);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       return CompletableFuture.failedFuture(e);
     }
     var reply = new CompletableFuture<R>();
@@ -355,7 +355,7 @@ public final class Connection {
     CompletableFuture<R> answer;
     try {
       answer = served.handler().apply(requester, served.method().request().read(payload));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       refuse(number, e);
       return;
     }
@@ -380,7 +380,7 @@ public final class Connection {
       if (!outbox.isFull()) {
         post(Frame.REPLY, 0, number, codec, value);
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       refuse(number, e);
     }
   }

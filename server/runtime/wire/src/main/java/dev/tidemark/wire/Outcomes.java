@@ -73,7 +73,7 @@ public final class Outcomes {
     CompletableFuture<T> result;
     try {
       result = step.get();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       result = CompletableFuture.failedFuture(e);
     }
     var _ =

@@ -30,7 +30,7 @@ final class PendingCalls {
     void complete(ByteBuf payload) {
       try {
         reply.complete(method.reply().read(payload));
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
         reply.completeExceptionally(e);
       }
     }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -20,12 +21,13 @@ import org.slf4j.LoggerFactory;
  * What the disk has of one object.
  *
  * <pre>
- * ABSENT ---first byte---&gt; Arriving ---verified, renamed---&gt; WHOLE
- * ABSENT &lt;------bad------- UNCHECKED &lt;--doubted / verified--&gt; WHOLE
+ * ABSENT ---first byte---&gt; Arriving ---verified, renamed---&gt; WRITTEN ---bad---&gt; ABSENT
+ * ABSENT &lt;------bad------- LEFTOVER --------verified-------&gt; WRITTEN
  * </pre>
  *
- * <p>Nothing is synced, so what an earlier run left begins as {@code UNCHECKED}. Deleting leads
- * from any state to {@code ABSENT}.
+ * <p>No state vouches for the bytes, since a disk can change them at any time: each use reads them
+ * through first. Nothing is synced, so a bad leftover of an earlier run does not count as damage.
+ * Deleting leads from any state to {@code ABSENT}.
  */
 final class CachedFile {
   private static final Logger LOG = LoggerFactory.getLogger(CachedFile.class);
@@ -34,8 +36,8 @@ final class CachedFile {
 
   private enum AtRest implements State {
     ABSENT,
-    UNCHECKED,
-    WHOLE
+    LEFTOVER,
+    WRITTEN
   }
 
   private record Arriving(Path partial, ObjectTransfer transfer) implements State {}
@@ -52,13 +54,16 @@ final class CachedFile {
   /** Held for as long as it is read through or filled. The monitor guards changes of state. */
   private final ReentrantLock working = new ReentrantLock();
 
+  private final Runnable damaged;
+  private final AtomicLong deletions = new AtomicLong();
   private volatile State state;
   private volatile LongConsumer progress = _ -> {};
 
-  CachedFile(Path path, boolean exists, Supplier<Path> temporaries) {
+  CachedFile(Path path, boolean exists, Supplier<Path> temporaries, Runnable damaged) {
+    this.damaged = damaged;
     this.path = path;
     this.temporaries = temporaries;
-    this.state = exists ? AtRest.UNCHECKED : AtRest.ABSENT;
+    this.state = exists ? AtRest.LEFTOVER : AtRest.ABSENT;
   }
 
   boolean isAbsent() {
@@ -68,19 +73,20 @@ final class CachedFile {
   /** Whether {@link #path} exists, which it may do with the wrong bytes. */
   boolean exists() {
     State now = state;
-    return now == AtRest.WHOLE || now == AtRest.UNCHECKED;
+    return now == AtRest.WRITTEN || now == AtRest.LEFTOVER;
   }
 
-  /**
-   * Whether {@link #path} has the object. An unchecked file is read through, and deleted if bad.
-   */
+  /** Changes whenever the file that was at {@link #path} goes. A mapping still shows that one. */
+  long generation() {
+    return deletions.get();
+  }
+
+  /** Whether {@link #path} has the object. The file is read through, and deleted if bad. */
   boolean check(StoredObject object) throws IOException {
     lock();
     try {
-      if (is(AtRest.UNCHECKED)) {
-        checked(object, matches(object));
-      }
-      return is(AtRest.WHOLE);
+      long read = generation();
+      return exists() && checked(object, read, matches(object));
     } finally {
       working.unlock();
     }
@@ -97,19 +103,20 @@ final class CachedFile {
     }
   }
 
-  private synchronized void checked(StoredObject object, boolean matches) {
+  private synchronized boolean checked(StoredObject object, long read, boolean matches) {
+    if (read != generation()) {
+      return false; // An eviction was under way.
+    }
     if (matches) {
-      state = AtRest.WHOLE;
+      state = AtRest.WRITTEN;
     } else {
       LOG.warn("The local copy of {} is bad, and is dropped", object.id());
+      if (state == AtRest.WRITTEN) {
+        damaged.run();
+      }
       delete();
     }
-  }
-
-  synchronized void doubt() {
-    if (state == AtRest.WHOLE) {
-      state = AtRest.UNCHECKED;
-    }
+    return matches;
   }
 
   /** From now on, tells {@code listener} of the bytes that arrive, whoever fetches them. */
@@ -121,10 +128,8 @@ final class CachedFile {
   void complete(StoredObject object, Filler filler) throws IOException {
     lock();
     try {
-      while (!check(object)) {
-        if (begin(object) instanceof Arriving arriving) {
-          fill(arriving, filler);
-        }
+      if (!check(object) && begin(object) instanceof Arriving arriving) {
+        fill(arriving, filler);
       }
     } finally {
       working.unlock();
@@ -160,14 +165,12 @@ final class CachedFile {
     return state;
   }
 
-  /** Makes it whole from bytes that are known to be right, unless it is. */
+  /** Makes it whole from bytes that are known to be right. */
   void write(byte[] bytes) throws IOException {
     Path partial = temporaries.get();
     lock();
     try {
-      if (!is(AtRest.WHOLE)) {
-        become(Files.write(partial, bytes));
-      }
+      become(Files.write(partial, bytes));
     } catch (IOException e) {
       ObjectCache.delete(partial);
       throw e;
@@ -181,7 +184,7 @@ final class CachedFile {
     if (state instanceof Arriving(Path partial, _) && !partial.equals(whole)) {
       ObjectCache.delete(partial);
     }
-    state = AtRest.WHOLE;
+    state = AtRest.WRITTEN;
   }
 
   /** Whoever takes a hold after {@code due} has been asked finds the file gone. */
@@ -191,15 +194,11 @@ final class CachedFile {
     }
   }
 
-  /** Waits for a deletion that is under way. */
-  private synchronized boolean is(AtRest wanted) {
-    return state == wanted;
-  }
-
   private synchronized void delete() {
     if (!isAbsent()) {
       ObjectCache.delete(state instanceof Arriving(Path partial, _) ? partial : path);
       state = AtRest.ABSENT;
+      deletions.incrementAndGet();
     }
   }
 

@@ -17,10 +17,15 @@ import java.util.function.LongConsumer;
  * cancelled may outlast its caller's.
  */
 public final class Hold implements AutoCloseable {
+  private static final long NO_FILE = -1;
+
   private final ObjectCache cache;
   private final ObjectCache.Entry entry;
   private final StoredObject object;
   private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** The {@link CachedFile#generation} of the file that its caller was last given. */
+  private volatile long given = NO_FILE;
 
   Hold(ObjectCache cache, ObjectCache.Entry entry, StoredObject object) {
     this.cache = cache;
@@ -38,20 +43,31 @@ public final class Hold implements AutoCloseable {
     return entry.file.exists();
   }
 
-  /** Whether the disk has the object whole. A file that this run has not verified is read first. */
+  /** Whether the disk has the object whole. It reads the file through, and deletes a bad one. */
   public boolean check() throws IOException {
+    boolean whole = verify();
+    if (whole) {
+      given = entry.file.generation();
+    }
+    return whole;
+  }
+
+  /**
+   * Whether the file that its caller was given has since gone bad, or cannot be read. That is so
+   * even if another caller has fetched it again. It reads the file through.
+   */
+  public boolean hasGoneBad() throws IOException {
+    return given != NO_FILE && (!verify() || given != entry.file.generation());
+  }
+
+  private boolean verify() throws IOException {
     try (Hold own = cache.hold(object)) {
       return own.entry.file.check(object);
     }
   }
 
-  /** Says that the file may have gone bad, so that it is verified again before its next use. */
-  public void doubt() {
-    entry.file.doubt();
-  }
-
   /** The bytes of its file, if it has one and they are right. */
-  Optional<byte[]> read() {
+  Optional<byte[]> read() throws IOException {
     if (!hasFile()) {
       return Optional.empty();
     }
@@ -63,7 +79,7 @@ public final class Hold implements AutoCloseable {
     } catch (IOException _) {
       // A file that cannot be read is as bad as one that is wrong.
     }
-    doubt();
+    verify();
     return Optional.empty();
   }
 
@@ -77,6 +93,7 @@ public final class Hold implements AutoCloseable {
   public Path fetch(Peers peers, LongConsumer progress) throws IOException {
     entry.file.reportTo(progress);
     complete(peers, false);
+    given = entry.file.generation();
     return file();
   }
 
@@ -109,6 +126,7 @@ public final class Hold implements AutoCloseable {
       cache.makeRoom(bytes.length);
       own.entry.file.write(bytes);
     }
+    given = entry.file.generation();
     return file();
   }
 

@@ -61,6 +61,7 @@ public final class ObjectCache {
   private final ObjectStore store;
   private final LongSupplier clockMs;
   private final LongSupplier freeBytes;
+  private final RecentDamage damage;
   private final AtomicLong temporaries = new AtomicLong();
   private final Set<ObjectTransfer> fetching = ConcurrentHashMap.newKeySet();
 
@@ -85,12 +86,13 @@ public final class ObjectCache {
     this.store = store;
     this.clockMs = clockMs;
     this.freeBytes = freeBytes;
+    this.damage = new RecentDamage(dir, clockMs);
     try (Stream<Path> files = Files.list(dir)) {
       for (Path file : files.toList()) {
         if (file.toString().endsWith(TEMPORARY)) {
           Files.delete(file);
         } else {
-          var leftover = new Entry(new CachedFile(file, true, this::newTemporary));
+          var leftover = new Entry(new CachedFile(file, true, this::newTemporary, damage::note));
           leftover.keptUntilMs = LEFTOVER;
           entries.put(file, leftover);
           idle.add(leftover);
@@ -105,7 +107,7 @@ public final class ObjectCache {
     synchronized (this) {
       Entry entry =
           entries.computeIfAbsent(
-              path, _ -> new Entry(new CachedFile(path, false, this::newTemporary)));
+              path, _ -> new Entry(new CachedFile(path, false, this::newTemporary, damage::note)));
       entry.holds++;
       wake(entry);
       return new Hold(this, entry, object);
@@ -121,8 +123,17 @@ public final class ObjectCache {
         name.toString().replace('/', '_') + "." + object.offset() + "." + object.length());
   }
 
-  /** A name for a file that its caller deletes, or else the next run does. */
+  /** Says so if files have lately gone bad on this disk. */
+  public Optional<String> damage() {
+    return damage.warning();
+  }
+
+  /**
+   * A name for a file that its caller deletes, or else the next run does. The folder is often
+   * empty, and is made again if a cleaner has taken it ({@code ObjectCacheTest}).
+   */
   public Path newTemporary() {
+    var _ = dir.toFile().mkdir();
     return dir.resolve(temporaries.incrementAndGet() + TEMPORARY);
   }
 

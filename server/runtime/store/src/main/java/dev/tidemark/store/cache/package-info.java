@@ -5,7 +5,7 @@
  * from the first of these that has it:
  *
  * <ol>
- *   <li>Its disk. A file from before a restart is verified first.
+ *   <li>Its disk. A file is verified each time that it is used again.
  *   <li>A delivery: the worker that built a new object sends it straight to its nodes, unless it is
  *       large.
  *   <li>Another node, if the store fails or would take over 2 s more. A node stays with whichever

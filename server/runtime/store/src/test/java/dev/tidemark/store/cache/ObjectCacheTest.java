@@ -103,6 +103,30 @@ class ObjectCacheTest {
   }
 
   @Test
+  void aBadFileShowsToEachWhoWasGivenItAndInStatusForAWhile() throws IOException {
+    try (Hold first = cache.hold(A);
+        Hold second = cache.hold(A)) {
+      Path file = fetch(first, A, Peers.NONE);
+      assertThat(first.hasGoneBad()).isFalse();
+      Files.write(file, new byte[100]);
+
+      fetch(second, A, Peers.NONE);
+
+      assertThat(first.hasGoneBad()).isTrue();
+      assertThat(second.hasGoneBad()).isFalse();
+    }
+    assertThat(cache.damage()).get().asString().startsWith("1 of its files");
+    nowMs = RecentDamage.SHOWN_MS;
+    assertThat(cache.damage()).isEmpty();
+  }
+
+  @Test
+  void itsFolderIsMadeAgain() throws IOException {
+    Files.delete(dir);
+    assertThat(use(A, 10)).exists();
+  }
+
+  @Test
   void anObjectGoesWithItsLastHoldOrWhenItsTimeIsUp() throws IOException {
     assertThat(use(A, 0)).doesNotExist();
     Path kept = use(B, 10);

@@ -1,0 +1,85 @@
+package dev.tidemark.node.load;
+
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.cache.Hold;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Reads the files of loaded objects through, round after round. Searches read them unchecked, so
+ * one that went bad gave wrong answers for as long as it was loaded ({@code DamagedFilesTest}).
+ */
+final class FileVerifier implements AutoCloseable {
+  private static final long PAUSE_MS = 5_000;
+
+  /** Checksumming so much from the page cache takes a few hundredths of a core. */
+  private static final double BYTES_PER_SECOND = 128 << 20;
+
+  private final Map<StoredObject, Hold> files = new ConcurrentHashMap<>();
+  private final Semaphore hurried = new Semaphore(0);
+  private final Thread thread =
+      Thread.ofPlatform().daemon().name("verify-files").unstarted(this::run);
+  private Consumer<StoredObject> damaged = _ -> {};
+
+  /** Tells {@code listener} of a bad file in each round, until that is forgotten. */
+  void start(Consumer<StoredObject> listener) {
+    damaged = listener;
+    thread.start();
+  }
+
+  void watch(StoredObject object, Hold file) {
+    files.put(object, file);
+  }
+
+  void forget(StoredObject object) {
+    files.remove(object);
+  }
+
+  /** Has every file read as fast as the disk allows. */
+  void hurry() {
+    hurried.release();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        rest(TimeUnit.MILLISECONDS.toNanos(PAUSE_MS));
+        verifyAll(hurried.drainPermits() == 0);
+      }
+    } catch (InterruptedException | IOException closed) {
+      // A check throws only if it is interrupted.
+    }
+  }
+
+  private void verifyAll(boolean paced) throws IOException, InterruptedException {
+    for (Map.Entry<StoredObject, Hold> each : files.entrySet()) {
+      StoredObject object = each.getKey();
+      if (each.getValue().hasGoneBad() && each.getValue().equals(files.get(object))) {
+        damaged.accept(object);
+      }
+      if (paced) {
+        rest((long) (object.length() / BYTES_PER_SECOND * 1e9));
+      }
+    }
+  }
+
+  private void rest(long nanos) throws InterruptedException {
+    if (hurried.tryAcquire(nanos, TimeUnit.NANOSECONDS)) {
+      hurried.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
