@@ -61,7 +61,7 @@ The judge could still raise one false alarm, which we have not seen. A write tha
 
 ## A full store
 
-`DirectoryGeneration` lets deletes go on when the store takes no note, so that a drop can mend a full one. The archive does not. It cannot tell a full store from one that refuses writes for a while, and deleting then would leave the last archived state without its files, just when it is furthest behind. A reserve file was considered, but the backlog can be larger than any reserve.
+No delete goes ahead while the store takes no write. The archive cannot tell a full store from one that refuses writes for a while, and deleting then would leave the last archived state without its files, just when it is furthest behind. So it [keeps room in reserve](bugs/STORE-33.md) to record a drop. We first passed that over, since the backlog can be larger than any reserve, but that left every full store to be mended by hand.
 
 ## Why the history's number replaces nothing
 

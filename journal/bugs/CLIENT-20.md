@@ -10,4 +10,4 @@
 
 **Test.** `ClusterNameTest`, whose first case had asserted that a stranger is told the name. Without the fix, `[a name to follow]` was in the 421.
 
-**Cost.** A client does not follow a cluster that was filled again by import, and must be made anew. A copy that was restored for a test is still followed if it takes over most of a client's addresses, and no other answers.
+**Cost.** A client does not follow a cluster that was filled again by import, and must be made anew. A copy that was restored for a test is still followed if it takes over most of a client's addresses, and no other answers. The same commands and addresses make a real restore, which clients must follow, so only the operator can tell the two apart.

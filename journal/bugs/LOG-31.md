@@ -10,4 +10,4 @@
 
 **Test.** `LostDisksTest`.
 
-**Cost.** An old node can answer for about half a second after the restore, as it could for any time if it were cut off. A client that has seen a restored version gets `behind` from it.
+**Cost.** An old node can answer for about half a second after the restore, as it could for any time if it were cut off. A client that has seen a restored version gets `behind` from it. To close that gap, a node would have to ask before each versioned search, and so could answer none while its coordinators are out of reach.

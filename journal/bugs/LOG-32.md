@@ -16,4 +16,4 @@
 
 **Tests.** `OldCopyTest` used to forge the copy's tally, which no real copy can have. It now breaks the exchange of notes while the rest of the store works. `aCopyThatNothingShowsStillFindsItsSegmentsAndItsStamp` drops the collection meanwhile, and waits for three new stamps. `DirectoryGenerationTest` and `StoreClaimTest` have the parts.
 
-**Cost.** A lone coordinator frees files up to a second later. Each worker leaves one more stamp in the store. A store that can be read but refuses the note holds no delete back, since it may be full, so there the fault remains, and `DirectoryGenerationTest` has its expected failure. Only a delete can make room for the note that the delete would wait for. A copy that is refused, and started with `accept-loss`, can name deleted files as it always could.
+**Cost.** A lone coordinator frees files up to a second later. Each worker leaves one more stamp in the store. A store that refuses the note holds deletes back too. It used not to, since it might be full, and there the fault remained. [The archive's reserve](STORE-33.md) now makes room for the note, and `DirectoryGenerationTest.aCopyIsRefusedOnceAFullStoreMayHaveDeletedItsFiles` passes. A copy that is refused, and started with `accept-loss`, can name deleted files as it always could.

@@ -10,4 +10,4 @@
 
 **Test.** `StoreClaimTest.theFilesOfAClusterWhoseClaimWasDeletedAreNotSwept`, which found the files gone when only claims counted, and `aClaimThatIsDeletedInErrorComesBack`, which timed out. `BackupTest.intoTheOldStoreItCopiesOnlyWhatIsMissing` checks the shutting out.
 
-**Cost.** Two listings every 3 s for each worker. A restore into a used store takes 6 s longer. A live cluster whose workers are all down during those seconds is taken for gone, as the operator said it was.
+**Cost.** Two listings every 3 s for each worker. A restore into a used store takes 6 s longer. A live cluster whose workers were all down during those seconds used to be taken for gone. `Succession` now also requires its coordinators to be stopped, so what is left is [`--assume-stopped`](STORE-35.md).

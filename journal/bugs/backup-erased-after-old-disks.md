@@ -6,6 +6,8 @@
 
 **Cause.** `Provenance.continues` looked only at forced breaks. A restart logs the lighter skip.
 
-**Fix.** It also refuses if a restart since the backup went on from before it, which is how the archive tells a new history. A catalog remembers its last 16 restarts, so the refusal lasts for that many.
+**Fix.** It also refuses if a restart since the backup went on from before it, which is how the archive tells a new history. A catalog remembers its last 16 restarts, and at first the refusal lasted only for that many. It now also refuses if a restart since the backup may be forgotten, and the archive then begins a new history.
+
+**Cost.** After 16 restarts of a lone coordinator or a majority between two backups, the next needs a new location.
 
 **Test.** `BackupTest.aGroupThatRestartedOnOlderDisksMayNotReplaceItsBackup`, which fails without the fix.

@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.api.Checks;
 import dev.tidemark.coordinator.archive.ArchiveReader;
 import dev.tidemark.coordinator.archive.ArchivedState;
@@ -138,10 +139,17 @@ abstract class BackupCommands implements Callable<Integer> {
       try (ObjectStore objects = ObjectStore.openExisting(store == null ? from.store : store)) {
         ArchivedState state =
             new ArchiveReader(archived.archive(), catalog.archiveEnds()).read(from.wanted());
+        var cluster =
+            new Coordinators(state.cluster(), archived.tenancy().addresses(state.cluster()));
+        RemoteCatalog owner = catalog.reach(cluster).orElse(null);
+        if (owner != null && !state.isConfirmed()) { // Only its own nodes know where it ends.
+          state = new ArchiveReader(archived.archive(), owner.archiveEnds()).read(from.wanted());
+        }
         state.notes().forEach(output::note);
-        var recovery =
-            new CollectionRecovery(catalog, objects, new StoreSource(archived), super::copied);
-        which.run(recovery, state.image(), state.timeMs(), output);
+        var source = new StoreSource(archived, owner);
+        var recovery = new CollectionRecovery(catalog, objects, source, super::copied);
+        source.restore(
+            state, from.wanted(), each -> which.run(recovery, each.image(), each.timeMs(), output));
       }
     }
 

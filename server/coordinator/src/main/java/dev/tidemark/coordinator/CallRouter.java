@@ -1,5 +1,9 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.PeerServer;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.coordinator.archive.ArchiveService;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.Predecessors;
@@ -29,6 +33,7 @@ record CallRouter(
     ReplicatedLog log,
     Roster roster,
     Wire wire,
+    PeerServer peers,
     Tracer tracer,
     HealthReports health,
     ArchiveService archive,
@@ -62,6 +67,7 @@ record CallRouter(
       case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
       case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
       case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
+      case Call.Wake _, Call.LookUp _ -> fence.guard(call, () -> find(call));
       default ->
           fence
               .guard(call, () -> plan(call))
@@ -110,7 +116,36 @@ record CallRouter(
 
   /** From the committed catalog, so that a search waits neither for the planner nor for a batch. */
   private CompletableFuture<Call.Confirmed> confirm(Call.Confirm read) {
-    return log.confirm(log.leadingTerm()).thenApply(_ -> replica.answer(read));
+    return !read.collections().isEmpty() && awaitsRestore()
+        ? CompletableFuture.failedFuture(notRestored())
+        : log.confirm(log.leadingTerm()).thenApply(_ -> replica.answer(read));
+  }
+
+  private <R> CompletableFuture<R> find(Call<R> call) {
+    boolean mayBeLost = awaitsRestore();
+    return inbox
+        .call(call)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    mayBeLost && Failures.refusal(failure).code() == ErrorCode.NOT_FOUND
+                        ? notRestored()
+                        : failure));
+  }
+
+  /**
+   * Coordinators that have lost their disks are a new cluster, and a node that restarts joins it.
+   * Its searches would get a final 404 for collections that the other nodes still serve, and that
+   * the restore is about to bring back (LostDisksTest).
+   */
+  private boolean awaitsRestore() {
+    return !replica.hasHadCollections() && peers.hasStrangers();
+  }
+
+  private static TidemarkException notRestored() {
+    return new TidemarkException(
+        ErrorCode.UNAVAILABLE,
+        "these coordinators are empty, and an earlier cluster's processes still call them. Restore that cluster, or stop them");
   }
 
   private ClusterStatus withMembers(ClusterStatus status, LastMinute recent) {

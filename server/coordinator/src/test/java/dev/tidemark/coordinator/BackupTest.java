@@ -102,9 +102,13 @@ class BackupTest {
   }
 
   private Manifest take(LiveCatalog catalog) throws IOException {
+    return take(catalog, shop.store);
+  }
+
+  private Manifest take(LiveCatalog catalog, ObjectStore store) throws IOException {
     copied.set(0);
     return Backup.take(
-        catalog, shop.store, BackupLocation.of(backup), NOON, _ -> copied.incrementAndGet());
+        catalog, store, BackupLocation.of(backup), NOON, _ -> copied.incrementAndGet());
   }
 
   private Shop restore(Shop into, long nowMs) throws IOException {
@@ -359,7 +363,7 @@ class BackupTest {
 
     Shop restored = restore(cluster("new"), NOON);
     assertThat(restored.state("busy").current().pieces()).hasSize(2);
-    assertThat(take(restored).objects()).isEqualTo(taken.objects());
+    assertThat(take(restored, restored.store).objects()).isEqualTo(taken.objects());
     assertThatThrownBy(() -> take(shop)).hasMessageContaining("backup of another cluster");
   }
 
@@ -374,7 +378,7 @@ class BackupTest {
     }
 
     Shop restored = restore(cluster("new"), NOON);
-    assertThat(take(restored).cluster()).isEqualTo(restored.group());
+    assertThat(take(restored, restored.store).cluster()).isEqualTo(restored.group());
   }
 
   @Test
@@ -436,6 +440,14 @@ class BackupTest {
       }
     }
     assertThat(take(shop).catalog().position()).isEqualTo(shop.catalog.position());
+  }
+
+  @Test
+  void aStrangerAtTheCoordinatorsAddressIsNotBackedUpThoughItNeedsNoFile() throws IOException {
+    for (Shop stranger : List.of(new Shop(shop.store), cluster("strangers-store"))) {
+      stranger.create("other");
+      assertThatThrownBy(() -> take(stranger)).hasMessageContaining("different clusters");
+    }
   }
 
   private void restartOn(CatalogImage disk) {

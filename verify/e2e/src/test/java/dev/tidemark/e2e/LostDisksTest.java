@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.LocalCluster;
@@ -30,9 +31,14 @@ class LostDisksTest {
 
       assertThat(old.post(SHOP + "/search", VERSIONED).ok().get("total").asInt()).isOne();
       old.get("/readyz").ok();
+      var restarted = new Http(cluster.process("n2").url());
+      Eventually.holds(() -> restarted.get("/v1/cluster").ok());
+      for (String search : List.of(VERSIONED, "{}")) {
+        assertThat(restarted.post(SHOP + "/search", search).body()).contains("\"retryable\":true");
+      }
 
       Eventually.holds(
-          () -> new Http(cluster.process("n2").url()).put(SHOP, "{\"fields\": {}}").ok());
+          () -> restarted.put(SHOP, "{\"fields\": {}}").ok());
       Eventually.holds(
           () ->
               assertThat(old.post(SHOP + "/search", VERSIONED).body()).contains("does not serve"));

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.store.StoreId;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.CollectionState;
@@ -102,11 +103,28 @@ public final class Backup {
             to.volume()
                 + " holds the backup of another cluster, or one with changes that this cluster may have lost, which this would erase. Back up to another location");
       }
+      requireStoreOf(new StoreId(cluster, first.provenance().store()), store);
       CatalogImage copied = new Backup(store, update, only, progress).copy(catalog, first);
       var manifest =
           new Manifest(copied, unixTimeMs, cluster, coordinators.addresses(), Map.of(), only);
       update.commit(manifest);
       return manifest;
+    }
+  }
+
+  /**
+   * An address can pass to another cluster's coordinator. If that cluster has no files, its backup
+   * would succeed, and pass for that of the store's cluster (BackupTest).
+   */
+  private static void requireStoreOf(StoreId id, ObjectStore store) throws IOException {
+    if (store.hasMark(id)) {
+      return;
+    }
+    List<Long> marked = store.tenancy().marked();
+    if (!marked.isEmpty() && !marked.contains(id.cluster())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "those coordinators and that store are of different clusters. Check --coordinators and --store");
     }
   }
 

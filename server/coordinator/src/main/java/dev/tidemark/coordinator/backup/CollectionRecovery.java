@@ -55,8 +55,7 @@ public record CollectionRecovery(
    */
   public long restore(SavedCollection saved, String name, CatalogImage image, long takenAtMs)
       throws IOException {
-    // A collection that is copied from this cluster's own archive may be compacted meanwhile.
-    try (var _ = source instanceof StoreSource ? new FileHold(catalog, saved.objects()) : null) {
+    try (var _ = source instanceof StoreSource archive ? archive.hold(saved.objects()) : null) {
       return checkAndCopy(saved, name, image, takenAtMs);
     }
   }

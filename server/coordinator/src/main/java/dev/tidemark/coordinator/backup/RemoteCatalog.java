@@ -156,6 +156,19 @@ public final class RemoteCatalog implements LiveCatalog {
     patiently(() -> ask(leader(), DROP, attempt));
   }
 
+  /** This cluster or another, if it is that one and has a leader that answers. */
+  public Optional<RemoteCatalog> reach(Coordinators cluster) {
+    if (cluster.group() == coordinators().group()) {
+      return Optional.of(this);
+    }
+    try {
+      return Optional.of(new RemoteCatalog(wire, cluster.addresses()))
+          .filter(other -> answers(cluster) && other.coordinators().group() == cluster.group());
+    } catch (TidemarkException _) {
+      return Optional.empty();
+    }
+  }
+
   RestoreStep.Progress take(RestoreStep step) {
     return patiently(() -> ask(leader(), STEP, step));
   }

@@ -34,9 +34,10 @@ public interface RestoreSource {
   /** Throws if there are any {@code damaged} files, each of which is given by its objects. */
   default void requireUndamaged(List<List<StoredObject>> damaged) throws IOException {
     if (!damaged.isEmpty()) {
-      throw new IOException(
+      String file = damaged.getFirst().getFirst().file();
+      throw new DamagedSourceException(
           "%s is damaged: %d of its files, such as %s, are missing or fail their checksums. %s"
-              .formatted(this, damaged.size(), damaged.getFirst().getFirst().file(), remedy()));
+              .formatted(this, damaged.size(), file, remedy()), file);
     }
   }
 

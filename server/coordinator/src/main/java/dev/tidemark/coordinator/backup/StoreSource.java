@@ -1,13 +1,68 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.coordinator.archive.ArchivedState;
+import dev.tidemark.coordinator.archive.ArchiveReader;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** The objects of an archived state, which are still in the store where they were made. */
-public record StoreSource(ObjectStore store) implements RestoreSource {
+/**
+ * The objects of an archived state, which are still in the store where they were made.
+ *
+ * @param owner the cluster that wrote the archive, if it is running and in reach. It deletes a
+ *     state's files about a second after a compaction has replaced them.
+ */
+public record StoreSource(ObjectStore store, @Nullable LiveCatalog owner) implements RestoreSource {
+  private static final int MAX_STATES = 10;
+
+  /** A restore from this source. It changes nothing if it lacks a file. */
+  public interface Attempt {
+    void restore(ArchivedState state) throws IOException;
+  }
+
+  /**
+   * Restores the state that was read for {@code wanted}. If that was the latest, and has lost a file
+   * to a compaction since, a newer one takes its place ({@code StoreSourceTest}).
+   */
+  public void restore(ArchivedState read, ArchiveReader.Wanted wanted, Attempt attempt)
+      throws IOException {
+    ArchivedState state = read;
+    for (int tried = 0; tried < MAX_STATES; tried++) {
+      try {
+        attempt.restore(state);
+        return;
+      } catch (DamagedSourceException e) {
+        if (wanted.atMs() != ArchiveReader.Wanted.LATEST.atMs()) {
+          throw e;
+        }
+        state = newest(wanted, state.cluster());
+        if (state.image().collections().stream().anyMatch(it -> it.files().contains(e.file))) {
+          throw e;
+        }
+      }
+    }
+    throw new IOException(
+        "the archive's cluster deleted files before they could be copied, again and again. Run this where that cluster's coordinators can be reached, or pause the collection's writes");
+  }
+
+  /** Reading a large archive can take longer than its newest files last. */
+  private ArchivedState newest(ArchiveReader.Wanted wanted, long cluster) throws IOException {
+    if (owner == null) {
+      return new ArchiveReader(store.archive()).read(wanted);
+    }
+    long nowMs = System.currentTimeMillis();
+    return new ArchivedState(owner.image(), cluster, nowMs, true, List.of());
+  }
+
+  /** Has its cluster keep these objects, or gives null if it is out of reach. */
+  @Nullable FileHold hold(List<StoredObject> objects) {
+    return owner == null ? null : new FileHold(owner, objects);
+  }
+
   @Override
   public boolean holds(StoredObject object) throws IOException {
     try {

@@ -227,6 +227,11 @@ public final class PeerServer {
     return List.copyOf(links.keySet());
   }
 
+  /** Whether a node or worker of another cluster looks for its coordinators here. */
+  public boolean hasStrangers() {
+    return strangers().stream().anyMatch(link -> link.peerCluster() != Wire.NO_CLUSTER);
+  }
+
   private List<Connection> strangers() {
     return links().stream().filter(link -> !link.isOwnCluster()).toList();
   }

@@ -1,0 +1,18 @@
+# UPGRADE-5: an heir that was cut off deposed the leader at its return
+
+**Found by** a model that compared the code with Ratis's source.
+
+**How it showed.** A leader handed over to a member whose outgoing traffic was lost. That member raised its term for ten seconds, and at its return deposed the leader that the others had elected.
+
+**Cause.** Ratis skips the pre-vote in every round of an election that a leader has asked for.
+
+**Fix.** The heir stands only once a majority has answered it, and knows of no later term. That is the pre-vote's question, asked by `ReadRounds`.
+
+| also weighed | why not |
+| --- | --- |
+| Refuse to send the second round's requests. | Ratis has raised the term again by then, which is already above the next leader's. |
+| Let the first round's requests time out before the round does. | A voter with a slow disk would then fail every hand-over. |
+
+**Cost.** A hand-over takes one more round trip. An heir that is cut off between that answer and its votes can still cause one needless election at its return.
+
+**Test.** `HandOverTest.anHeirThatNobodyHearsNeverPassesTheGroupsTerm`, which fails without the fix.
