@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.api.Checks;
 import dev.tidemark.coordinator.archive.ArchiveReader;
 import dev.tidemark.coordinator.archive.ArchivedState;
@@ -14,6 +13,7 @@ import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.backup.StoreSource;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;

@@ -1,9 +1,5 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.wire.Failures;
-import dev.tidemark.wire.PeerServer;
-import dev.tidemark.model.TidemarkException;
-import dev.tidemark.model.ErrorCode;
 import dev.tidemark.coordinator.archive.ArchiveService;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.Predecessors;
@@ -12,9 +8,13 @@ import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.trace.Tracer;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.UpgradeStatus;
+import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -160,7 +160,17 @@ public final class CoordinatorProcess implements AutoCloseable {
             parts.own(new ArchiveService(new ArchiveHost(), reach, unarchived, config.history()));
         router =
             new CallRouter(
-                inbox, fence, replica, log, roster, wire, peers, tracer, health, archive, generation);
+                inbox,
+                fence,
+                replica,
+                log,
+                roster,
+                wire,
+                peers,
+                tracer,
+                health,
+                archive,
+                generation);
         archive.start(wire, () -> Member.addresses(roster.others()));
         PlannerLoop planner =
             parts.own(

@@ -1,11 +1,11 @@
 package dev.tidemark.e2e;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -37,8 +37,7 @@ class LostDisksTest {
         assertThat(restarted.post(SHOP + "/search", search).body()).contains("\"retryable\":true");
       }
 
-      Eventually.holds(
-          () -> restarted.put(SHOP, "{\"fields\": {}}").ok());
+      Eventually.holds(() -> restarted.put(SHOP, "{\"fields\": {}}").ok());
       Eventually.holds(
           () ->
               assertThat(old.post(SHOP + "/search", VERSIONED).body()).contains("does not serve"));

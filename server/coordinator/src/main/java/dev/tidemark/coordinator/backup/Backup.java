@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.store.StoreId;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.CollectionState;
@@ -14,6 +13,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreId;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;

@@ -37,7 +37,8 @@ public interface RestoreSource {
       String file = damaged.getFirst().getFirst().file();
       throw new DamagedSourceException(
           "%s is damaged: %d of its files, such as %s, are missing or fail their checksums. %s"
-              .formatted(this, damaged.size(), file, remedy()), file);
+              .formatted(this, damaged.size(), file, remedy()),
+          file);
     }
   }
 

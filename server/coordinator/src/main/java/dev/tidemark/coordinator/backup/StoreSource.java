@@ -1,14 +1,14 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.coordinator.archive.ArchivedState;
 import dev.tidemark.coordinator.archive.ArchiveReader;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+import dev.tidemark.coordinator.archive.ArchivedState;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of an archived state, which are still in the store where they were made.
@@ -25,8 +25,8 @@ public record StoreSource(ObjectStore store, @Nullable LiveCatalog owner) implem
   }
 
   /**
-   * Restores the state that was read for {@code wanted}. If that was the latest, and has lost a file
-   * to a compaction since, a newer one takes its place ({@code StoreSourceTest}).
+   * Restores the state that was read for {@code wanted}. If that was the latest, and has lost a
+   * file to a compaction since, a newer one takes its place ({@code StoreSourceTest}).
    */
   public void restore(ArchivedState read, ArchiveReader.Wanted wanted, Attempt attempt)
       throws IOException {
