@@ -6,7 +6,7 @@
 
 **Cause.** A total was known only by lacking words where the row before it had some. A patch may lack them too, so patches and upserts were not looked at. The rule also missed tables of numbers alone, a line cut short, a last row with an empty title, and any label but an English one.
 
-**Fix.** `TotalLines` adds up each column, which is evidence however the rows are saved. A labelled line without other words is left out if one of its numbers is that sum. If none is, and the line could as well be a patch, the import stops and names it. It also stops at a sum under an unknown label, if that line is unlike the rows: it lacks their words, its id lacks their digits, or it is the last line and has only the sum of three or more numbers.
+**Fix.** `TotalLines` adds up each column, which is evidence however the rows are saved. A labelled line is left out if [its sums and its form agree](IMPORT-4.md), and otherwise the import stops and names it. It also stops at a sum under an unknown label, if that line is unlike the rows: it lacks their words, its id lacks their digits, or it is the last line and has only the sum of three or more numbers.
 
 | also weighed | why not |
 | --- | --- |

@@ -18,11 +18,13 @@ final class ColumnSums {
   private final double[] sums;
   private final double[] atLastSubtotal;
   private final long[] terms;
+  private final long[] termsAtLastSubtotal;
 
   ColumnSums(int columns) {
     sums = new double[columns * MARKS.length()];
     atLastSubtotal = new double[sums.length];
     terms = new long[sums.length];
+    termsAtLastSubtotal = new long[sums.length];
   }
 
   void add(List<String> cells) {
@@ -33,24 +35,16 @@ final class ColumnSums {
     }
   }
 
-  /** Whether some cell is the sum of its column, in all or since the last subtotal. */
-  boolean areIn(List<String> cells) {
-    for (int at = 0; at < sums.length; at++) {
-      double value = value(cells, at);
-      if (isNear(value, sums[at]) || isNear(value, sums[at] - atLastSubtotal[at])) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /**
-   * How many numbers other than zero a cell is the sum of. It is 0 if it is not its column's sum.
+   * How many numbers other than zero a cell is the sum of, in all or since the last subtotal. It is
+   * 0 if it is no such sum.
    */
   long termsOf(List<String> cells, int column) {
     for (int at = column * MARKS.length(); at < (column + 1) * MARKS.length(); at++) {
       if (isNear(value(cells, at), sums[at])) {
         return terms[at];
+      } else if (isNear(value(cells, at), sums[at] - atLastSubtotal[at])) {
+        return terms[at] - termsAtLastSubtotal[at];
       }
     }
     return 0;
@@ -58,6 +52,7 @@ final class ColumnSums {
 
   void markSubtotal() {
     Arrays.setAll(atLastSubtotal, at -> sums[at]);
+    Arrays.setAll(termsAtLastSubtotal, at -> terms[at]);
   }
 
   static boolean hasExponent(String cell) {

@@ -3,22 +3,13 @@ package dev.tidemark.cli.imports;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Tells a spreadsheet's lines of totals from its rows. Such a line has a label such as Total. So
- * may a patch of a product that is called Total, and the rows above decide:
- *
- * <ol>
- *   <li>With other words, as in Elm Total, it is a total only if it has a sum and also lacks words
- *       where rows have had some.
- *   <li>If one of its numbers is the sum of its column, it is a total.
- *   <li>If it leaves no cell empty, it is a row.
- *   <li>If it would be a whole row, and lacks words where rows have had some, it is a total.
- *   <li>Otherwise nothing shows which it is, and the import stops.
- * </ol>
- *
- * <p>No list has every label. A line with another is never left out, but it stops the import if it
- * has a sum and is unlike the rows: see {@link #doubtUnknownLabel}.
+ * Tells a spreadsheet's lines of totals from its rows. A product can be called Total or Soma, and a
+ * stock can be the sum of those above it by chance. So a line is left out only if its label, its
+ * sums and its form all agree. If just some do, the import stops, and {@code --format csv} says
+ * that the line is a row. See {@code TotalLinesTest}.
  */
 final class TotalLines {
   private static final Set<String> LABELS =
@@ -31,22 +22,49 @@ final class TotalLines {
           """
               .split("[,\n]"));
 
+  /** Sums with fewer digits than this, such as 5 + 5 = 10, come about by chance. */
+  private static final int TELLING_DIGITS = 3;
+
+  private enum Verdict {
+    ROW,
+    UNCLEAR_IF_LAST,
+    UNCLEAR,
+    TOTAL
+  }
+
+  /**
+   * What a line's cells show, but for its label and its id.
+   *
+   * @param terms the most numbers that any of them is the sum of
+   * @param sumDigits their digits other than 0, if each is the sum of several. Otherwise 0.
+   * @param lacksWords whether one is empty where some row had words
+   * @param lacksUsualWords the same, where every row had some
+   */
+  private record Signs(
+      long terms,
+      long sumDigits,
+      boolean hasWords,
+      boolean hasGaps,
+      boolean lacksWords,
+      boolean lacksUsualWords) {}
+
   private final ReadOptions options;
   private final List<String> columns;
   private final int idAt;
   private final ColumnSums sums;
-  private final boolean[] hadWords;
+  private final long[] rowsWithWords;
+  private long rows;
   private boolean idsHadDigits = true;
 
-  /** The latest line, if it must be a total should none follow. Otherwise 0. */
-  private long totalIfLast;
+  /** The latest line, if it may be a total should none follow. Otherwise 0. */
+  private long unclearIfLast;
 
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
     this.columns = columns;
     this.idAt = idAt;
     this.sums = new ColumnSums(columns.size());
-    this.hadWords = new boolean[columns.size()];
+    this.rowsWithWords = new long[columns.size()];
   }
 
   /** Whether a text is what a spreadsheet calls a line of sums. */
@@ -56,58 +74,105 @@ final class TotalLines {
 
   /** To be asked of every line that is not blank, in order. */
   boolean isTotal(long line, List<String> cells) {
-    if (judge(line, cells)) {
+    Verdict verdict = judge(cells);
+    unclearIfLast = verdict == Verdict.UNCLEAR_IF_LAST ? line : 0;
+    if (verdict == Verdict.TOTAL) {
       sums.markSubtotal();
       return true;
+    } else if (verdict == Verdict.UNCLEAR) {
+      requireFormat(line);
     }
-    doubtUnknownLabel(line, cells);
     sums.add(cells);
+    rows++;
     idsHadDigits &= idAt < cells.size() && hasDigit(cells.get(idAt));
-    for (int at = 0; at < Math.min(cells.size(), hadWords.length); at++) {
-      hadWords[at] = hadWords[at] || hasLetter(cells.get(at));
+    for (int at = 0; at < Math.min(cells.size(), rowsWithWords.length); at++) {
+      rowsWithWords[at] += hasLetter(cells.get(at)) ? 1 : 0;
     }
     return false;
   }
 
   /** To be called after the last line. */
   void finish() {
-    if (totalIfLast > 0) {
-      throw unknownLabel(totalIfLast);
+    if (unclearIfLast > 0) {
+      requireFormat(unclearIfLast);
     }
   }
 
-  /**
-   * In a short file 1, 2 and 3 are usual, so a sum alone shows nothing. The id must read as a
-   * label, and the line must lack the rows' words, or be the last and have none ({@code
-   * TotalLinesTest}).
-   */
-  private void doubtUnknownLabel(long line, List<String> cells) {
-    totalIfLast = 0;
-    if (options.format != null || idAt >= cells.size() || !mayBeLabel(cells.get(idAt).strip())) {
-      return;
+  private Verdict judge(List<String> cells) {
+    int labelAt = labelAt(cells);
+    boolean hasId = !isEmpty(cells, idAt);
+    if ((labelAt < 0 && !(hasId && mayBeLabel(cells.get(idAt).strip())))
+        || saysHowItApplies(cells)) {
+      return Verdict.ROW;
     }
+    Signs signs = signsOf(cells, labelAt);
+    if (labelAt < 0) {
+      return withUnknownLabel(signs);
+    } else if (labelAt != idAt && hasId) {
+      // The id may be a count of the rows.
+      return !signs.hasWords() && signs.sumDigits() > 0 ? Verdict.UNCLEAR : Verdict.ROW;
+    } else if (signs.hasWords() || !isLabel(cells.get(labelAt))) {
+      return signs.lacksWords() && signs.terms() > 0 ? Verdict.UNCLEAR : withUnknownLabel(signs);
+    } else if (signs.sumDigits() >= TELLING_DIGITS
+        || (signs.terms() > 1 && (signs.lacksUsualWords() || !hasId))) {
+      return Verdict.TOTAL;
+    }
+    return hasId && (signs.terms() > 0 || signs.hasGaps()) ? Verdict.UNCLEAR : Verdict.ROW;
+  }
+
+  /** In a short file 1, 2 and 3 are usual, so the line must also be unlike the rows. */
+  private Verdict withUnknownLabel(Signs signs) {
+    if (signs.terms() < 2) {
+      return Verdict.ROW;
+    } else if (signs.lacksWords() && !signs.hasWords() && idsHadDigits) {
+      return Verdict.UNCLEAR;
+    }
+    boolean sumsMany = signs.terms() > 2;
+    boolean isUnlikeRows =
+        signs.lacksWords()
+            || (signs.hasWords() ? idsHadDigits && sumsMany : idsHadDigits || sumsMany);
+    return isUnlikeRows ? Verdict.UNCLEAR_IF_LAST : Verdict.ROW;
+  }
+
+  private Signs signsOf(List<String> cells, int labelAt) {
     long terms = 0;
-    boolean lacksWords = false;
-    boolean hasOtherWords = false;
+    long digits = 0;
+    boolean allAreSums = true;
+    boolean hasWords = false;
+    boolean hasGaps = false;
+    long mostWithWords = 0;
     for (int at = 0; at < columns.size(); at++) {
+      if (at == labelAt || at == idAt || options.obeys(columns.get(at))) {
+        continue;
+      }
       if (isEmpty(cells, at)) {
-        lacksWords |= hadWords[at];
-      } else if (options.obeys(columns.get(at))) {
-        return;
-      } else if (at != idAt && hasWords(cells.get(at))) {
-        hasOtherWords = true;
-      } else if (at != idAt) {
-        terms = Math.max(terms, sums.termsOf(cells, at));
+        hasGaps = true;
+        mostWithWords = Math.max(mostWithWords, rowsWithWords[at]);
+      } else if (hasWords(cells.get(at))) {
+        hasWords = true;
+      } else {
+        long summed = sums.termsOf(cells, at);
+        long own = cells.get(at).chars().filter(c -> c >= '1' && c <= '9').count();
+        terms = Math.max(terms, summed);
+        digits += own;
+        allAreSums &= summed > 1 || own == 0;
       }
     }
-    if (terms < 2) {
-      return;
-    } else if (lacksWords && !hasOtherWords && idsHadDigits) {
-      throw unknownLabel(line);
-    }
-    boolean isUnlikeRows =
-        lacksWords || (hasOtherWords ? idsHadDigits && terms > 2 : idsHadDigits || terms > 2);
-    totalIfLast = isUnlikeRows ? line : 0;
+    boolean lacksWords = mostWithWords > 0;
+    return new Signs(
+        terms,
+        allAreSums ? digits : 0,
+        hasWords,
+        hasGaps,
+        lacksWords,
+        lacksWords && mostWithWords == rows);
+  }
+
+  /** A spreadsheet may add up revisions, but it marks no total as a patch or a delete. */
+  private boolean saysHowItApplies(List<String> cells) {
+    return Stream.of(Columns.DELETE, Columns.PATCH, Columns.UPSERT)
+        .filter(key -> columns.contains(key) && options.obeys(key))
+        .anyMatch(key -> !isEmpty(cells, columns.indexOf(key)));
   }
 
   /** Such as Jumlah, Σ or Total 2025, and not c or A-17. */
@@ -118,10 +183,12 @@ final class TotalLines {
     return id.length() > 1 || (id.length() == 1 && id.charAt(0) > 'z');
   }
 
-  private static ImportException unknownLabel(long line) {
-    return new ImportException(
-        line,
-        "this looks like a line of totals, since one of its numbers is its column's sum. Delete it, or pass --format csv if it is a row");
+  private void requireFormat(long line) {
+    if (options.format == null) {
+      throw new ImportException(
+          line,
+          "this could be a line of totals or a row. Delete it, or pass --format csv if it is a row");
+    }
   }
 
   private boolean isEmpty(List<String> cells, int at) {
@@ -130,40 +197,6 @@ final class TotalLines {
 
   private static boolean hasDigit(String cell) {
     return cell.chars().anyMatch(Character::isDigit);
-  }
-
-  private boolean judge(long line, List<String> cells) {
-    int labelAt = labelAt(cells);
-    if (labelAt < 0) {
-      return false;
-    }
-    boolean hasGaps = false;
-    boolean lacksWords = false;
-    boolean hasOtherWords = !isLabel(cells.get(labelAt));
-    for (int at = 0; at < columns.size(); at++) {
-      if (isEmpty(cells, at)) {
-        hasGaps = true;
-        lacksWords |= hadWords[at];
-      } else if (options.obeys(columns.get(at))) {
-        return false;
-      } else if (at != labelAt && hasWords(cells.get(at))) {
-        hasOtherWords = true;
-      }
-    }
-    if (hasOtherWords) {
-      return labelAt == idAt && lacksWords && sums.areIn(cells);
-    } else if (sums.areIn(cells)) {
-      return true;
-    } else if (labelAt != idAt || !hasGaps) {
-      return false;
-    } else if (lacksWords && !options.keepsOtherFields()) {
-      return true;
-    } else if (options.format != null) {
-      return false;
-    }
-    throw new ImportException(
-        line,
-        "this looks like a line of totals, but none of its numbers is its column's sum. Delete it, or pass --format csv if it is a row");
   }
 
   /** The id's column or else the first that is filled, if it ends in a label. Otherwise -1. */

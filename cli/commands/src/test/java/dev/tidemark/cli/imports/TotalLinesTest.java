@@ -18,21 +18,16 @@ class TotalLinesTest extends FilesTest {
   @ValueSource(
       strings = {
         "id,title,brand,price,stock,tag,/a,Oak,Elm,1299.99,1500,x,/b,Ash,Elm,10.75,12,y,/Total,,,1310.74,1512,,",
-        "id,title,price/a,Oak,4/b,,5/Total,,9",
         "price,title,id/4,Oak,a/5,Ash,b/9,,Total",
         "id,price/a,1.2E+03/b,5.0E-01/Total,1.2005E+03",
-        "id,title,brand,price/a,Oak,Elm,4/b,Ash,Elm,5/Total,2 products,,9",
-        "id,price,stock/a,4.5,1/b,5,2/TOTAL:,4.75,3",
         "id,price,title/a,4,Oak/b,5,Ash/ Grand Total ,9",
-        "id,price,_upsert/a,4,true/b,-1,true/Total,3,",
+        "id,price,_upsert/a,4.25,true/b,-1,true/Total,3.25,",
         "id,price/a,'$1,000.50'/b,$20/Sum,'$1,020.50'",
         "id;price/a;1.000,50 €/b;20 €/Summe;1.020,50 €",
         "id,price/a,33.33/b,33.33/Total,66.67",
-        "id,stock/a,4/Subtotal,4/b,5/Subtotal,5/,/Total,9",
-        "id,title,stock/a,Oak,4/a Total,,4/b,Ash,5/b Total,,5",
         "title,id,stock/Oak,a,4/Ash,b,5/Total,,9",
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,2,9",
-        "id,stock/a,4/Total,4/id,stock/b,5/Total,5"
+        "id,title,stock,_revision/a,Oak,1,1/b,Ash,2,1/Total,,3,2",
+        "id,title,stock/a,Oak,4/b,Ash,5/Subtotal,,9/,,/Total,,9"
       })
   void sumsAreLeftOutHoweverTheRowsAreSaved(String table) throws IOException {
     for (String mode : MODES) {
@@ -47,6 +42,8 @@ class TotalLinesTest extends FilesTest {
   @ValueSource(
       strings = {
         "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9",
+        "brand,id,price,stock/Shell,100231,31.5,4/Total,100232,28.9,7/Total,100233,8.9,12",
+        "brand,id,price,offer/Shell,1,31.5,1/Shell,2,4,0/Total,7,28.9,1",
         "id,uses/the,40/of,25/sum,3",
         "id,stock/a,0/b,0/Total,0",
         "id,stock/a,4/b,5/Colgate Total,9",
@@ -67,7 +64,38 @@ class TotalLinesTest extends FilesTest {
     assertThatThrownBy(() -> ids(table, "--upsert"))
         .hasMessageContainingAll("line 4", "totals", "--format csv");
     assertThat(ids(table, "--upsert", "--format=CSV")).containsExactly("a", "b", "Total");
-    assertThat(ids(table)).containsExactly("a", "b");
+    assertThatThrownBy(() -> ids(table)).hasMessageContaining("line 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,price/a,Oak,4/b,,5/Total,,9",
+        "id,title,brand,price/a,Oak,Elm,4/b,Ash,Elm,5/Total,2 products,,9",
+        "id,price,stock/a,4.5,1/b,5,2/TOTAL:,4.75,3",
+        "id,stock/a,4/Subtotal,4/b,5/Subtotal,5/,/Total,9",
+        "id,title,stock/a,Oak,4/a Total,,4/b,Ash,5/b Total,,5",
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,2,9",
+        "id,price,stock/advil,5.5,10/soma,7.5,10/zinc,3,1",
+        "id,stock/advil,5/bayer,5/soma,10",
+        "id,note,stock/advil,new,5/bayer,,5/soma,,10",
+        "id,title,stock/advil,Advil,10/soma,,10",
+        "id,brand,note,price/Fresh,Colgate,new,2.99/Colgate Total,Colgate,,2.99"
+      })
+  void noLineThatCouldBeARowIsLeftOut(String table) throws IOException {
+    int rows = table.replace("/,/", "/").split("/", -1).length - 1;
+    for (String mode : MODES) {
+      assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("totals", "--format csv");
+      assertThat(ids(table, mode, "--format=CSV")).hasSize(rows);
+    }
+  }
+
+  @Test
+  void eachGroupMayHaveItsOwnTotal() throws IOException {
+    String table =
+        "id,title,stock/a,Oak,4/b,Ash,5/Total,,9/id,title,stock/c,Elm,1/d,Fir,2/Total,,3";
+
+    assertThat(ids(table)).containsExactly("a", "b", "c", "d");
   }
 
   @ParameterizedTest
