@@ -45,6 +45,7 @@ public final class Connection {
   private final Liveness liveness = new Liveness();
   private long saidCluster;
   private int saidLevel;
+  private @Nullable String saidAddress;
 
   /** {@code meant} gives the address that the other process must advertise, once that is known. */
   Connection(
@@ -191,6 +192,7 @@ public final class Connection {
             Frame.Hello own = ownHello();
             saidCluster = own.cluster();
             saidLevel = own.level();
+            saidAddress = own.address();
             liveness.sent(false);
             var _ =
                 channel.writeAndFlush(
@@ -204,7 +206,7 @@ public final class Connection {
   }
 
   private boolean owesHello() {
-    return saidCluster != self.cluster() || saidLevel != self.level();
+    return saidCluster != self.cluster() || saidLevel != self.level() || !Objects.equals(saidAddress, self.address());
   }
 
   private void learnLevel() {
@@ -254,7 +256,7 @@ public final class Connection {
   }
 
   /**
-   * The peer always hears of this process's cluster and level before any frame that follows from
+   * The peer always hears of this process's cluster, level and address before any frame that follows from
    * them.
    */
   private void write(ByteBuf frame) {

@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import dev.tidemark.model.status.UpgradeStatus;
 import static dev.tidemark.wire.Processes.ANY_PORT;
 import static dev.tidemark.wire.Processes.PATIENCE_MS;
 import static dev.tidemark.wire.Processes.assertRefused;
@@ -65,6 +66,21 @@ class PeerServerTest {
     await().until(link::isConnected);
     assertThat(wire.cluster()).isEqualTo(1);
     assertThat(stranger.server.peers()).isEmpty();
+  }
+
+  @Test
+  void aProcessThatDialsBeforeItListensIsListedWithItsAddress() {
+    var coordinator = new Coordinator(1);
+    Wire wire = processes.start("w1");
+    var link = new CoordinatorLink(wire, List.of(coordinator.address), _ -> {});
+    await().until(link::isConnected);
+
+    wire.advertise("w1.example:7420");
+    var _ = link.call(CONFIRM, PATIENCE_MS).join();
+
+    assertThat(coordinator.server.releases())
+        .extracting(UpgradeStatus.Member::address)
+        .containsOnly("w1.example:7420");
   }
 
   @Test
