@@ -150,7 +150,7 @@ final class DirectoryBackend implements Backend {
     }
 
     @Override
-    public void complete(Upload upload, List<Receipt> parts) throws IOException {
+    public void complete(Upload upload, List<Receipt> parts, Completion heard) throws IOException {
       Path file = uploads.resolve(upload.id());
       Path target = placeFor(upload.key());
       if (Files.exists(file) || !Files.exists(target)) {

@@ -57,6 +57,11 @@ final class Hedger {
   /** One attempt at a request. It must end when its thread is interrupted. */
   interface Attempt<T> {
     T make() throws IOException;
+
+    /** While this rises, the store is still answering, and the request does not hang. */
+    default long progress() {
+      return 0;
+    }
   }
 
   Hedger(ExecutorService threads) {

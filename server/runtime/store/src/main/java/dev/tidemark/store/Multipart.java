@@ -25,7 +25,7 @@ interface Multipart {
   Receipt put(Upload upload, Part part) throws IOException;
 
   /** Has the effect of {@link Backend#put}, and may be repeated like it. */
-  void complete(Upload upload, List<Receipt> parts) throws IOException;
+  void complete(Upload upload, List<Receipt> parts, Completion heard) throws IOException;
 
   /** Deletes an upload's parts. It is no error if it has ended. */
   void abort(Upload upload) throws IOException;
@@ -50,14 +50,22 @@ interface Multipart {
     }
 
     @Override
-    public void complete(Upload upload, List<Receipt> parts) throws IOException {
+    public void complete(Upload upload, List<Receipt> parts, Completion heard) throws IOException {
       wrapper.run(
           Request.PUT,
           upload.key(),
           0,
-          () -> {
-            inner.complete(upload, parts);
-            return upload;
+          new Hedger.Attempt<Upload>() {
+            @Override
+            public Upload make() throws IOException {
+              inner.complete(upload, parts, heard);
+              return upload;
+            }
+
+            @Override
+            public long progress() {
+              return heard.progress();
+            }
           });
     }
 

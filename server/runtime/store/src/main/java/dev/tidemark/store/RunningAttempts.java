@@ -43,8 +43,14 @@ final class RunningAttempts<T> implements AutoCloseable {
     }
   }
 
+  /** The next attempt to end, or null once none has made progress for that long. */
   @Nullable Future<T> poll(long timeoutMs) throws InterruptedException {
-    Future<T> outcome = ended.poll(timeoutMs, TimeUnit.MILLISECONDS);
+    Future<T> outcome;
+    long seen;
+    do {
+      seen = attempt.progress();
+      outcome = ended.poll(timeoutMs, TimeUnit.MILLISECONDS);
+    } while (outcome == null && attempt.progress() != seen);
     if (outcome != null) {
       polled++;
     }

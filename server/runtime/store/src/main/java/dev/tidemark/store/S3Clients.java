@@ -1,6 +1,9 @@
 package dev.tidemark.store;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
+import java.util.Optional;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -16,6 +19,10 @@ import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -42,6 +49,9 @@ final class S3Clients {
   /** How many idle connections the JDK keeps to one server. Its default of 5 is too few. */
   private static final String IDLE_CONNECTIONS = "http.maxConnections";
 
+  /** What a request wants to have run whenever bytes of its reply arrive. */
+  static final ExecutionAttribute<Runnable> ON_READ = new ExecutionAttribute<>("TidemarkOnRead");
+
   private S3Clients() {}
 
   static S3Client create(S3Location location) {
@@ -58,7 +68,10 @@ final class S3Clients {
             .credentialsProvider(new DetachedCredentials(credentials(location)))
             .httpClient(new PatientWithListings())
             // The Hedger retries. Its attempts times the SDK's would swamp a store that struggles.
-            .overrideConfiguration(all -> all.retryStrategy(AwsRetryStrategy.doNotRetry()))
+            .overrideConfiguration(
+                all ->
+                    all.retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .addExecutionInterceptor(new ReadWatcher()))
             // Older servers refuse a batch of deletes that has no Content-MD5.
             .addPlugin(LegacyMd5Plugin.create())
             // Uploads carry a checksum in a header, and ObjectStore verifies every read.
@@ -122,6 +135,26 @@ final class S3Clients {
     public void close() {
       listings.close();
       others.close();
+    }
+  }
+
+  private static final class ReadWatcher implements ExecutionInterceptor {
+    @Override
+    public Optional<InputStream> modifyHttpResponseContent(
+        Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+      Runnable onRead = attributes.getAttribute(ON_READ);
+      return context.responseBody().map(body -> onRead == null ? body : watched(body, onRead));
+    }
+
+    private static InputStream watched(InputStream body, Runnable onRead) {
+      return new BulkStream(body) {
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+          int read = source.read(buffer, offset, length);
+          onRead.run();
+          return read;
+        }
+      };
     }
   }
 

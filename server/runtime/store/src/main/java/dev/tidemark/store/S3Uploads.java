@@ -74,6 +74,9 @@ final class S3Uploads implements Multipart {
             .checksumAlgorithm(ChecksumAlgorithm.CRC32_C)
             .build();
     String id = call("write " + key, () -> s3.createMultipartUpload(request)).uploadId();
+    if (id == null) {
+      throw new IOException("cannot write " + key + ": the reply was cut short");
+    }
     return new Upload(key, id, Instant.now());
   }
 
@@ -96,7 +99,7 @@ final class S3Uploads implements Multipart {
   }
 
   @Override
-  public void complete(Upload upload, List<Receipt> parts) throws IOException {
+  public void complete(Upload upload, List<Receipt> parts, Completion heard) throws IOException {
     String action = "write " + upload.key();
     var request =
         CompleteMultipartUploadRequest.builder()
@@ -104,8 +107,11 @@ final class S3Uploads implements Multipart {
             .key(prefix + upload.key())
             .uploadId(upload.id())
             .ifNoneMatch("*")
+            .overrideConfiguration(
+                it -> it.putExecutionAttribute(S3Clients.ON_READ, heard::replyGoesOn))
             .multipartUpload(all -> all.parts(parts.stream().map(S3Uploads::completed).toList()))
             .build();
+    heard.sending();
     try {
       // S3 sends its 200 before it knows the outcome, so a reply that was cut short proves nothing.
       if (call(action, () -> s3.completeMultipartUpload(request)).eTag() != null) {
@@ -113,7 +119,11 @@ final class S3Uploads implements Multipart {
       }
     } catch (IOException e) {
       if (hasStatus(e.getCause(), ALREADY_THERE)) {
+        heard.refused();
         return;
+      } else if (e instanceof ConflictException) {
+        heard.refused();
+        throw e;
       } else if (!hasStatus(e.getCause(), NOT_FOUND)) {
         throw e;
       }

@@ -27,6 +27,8 @@ final class UploadInParts {
   /** How long a failed upload waits for its abort, in case its process is about to end. */
   private static final long ABORT_MS = 2_000;
 
+  private static final int MAX_UPLOADS = 3;
+
   private UploadInParts() {}
 
   /** Parts cost two more round trips, which a shorter file would not win back. */
@@ -34,7 +36,21 @@ final class UploadInParts {
     return payload.length() > 2 * PART_BYTES;
   }
 
+  /** S3 never completes an upload that has met a conflict, so another is begun (S3FailureTest). */
   static void run(Multipart store, String key, Payload payload) throws IOException {
+    for (int begun = 1; ; begun++) {
+      try {
+        upload(store, key, payload);
+        return;
+      } catch (ConflictException e) {
+        if (begun == MAX_UPLOADS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static void upload(Multipart store, String key, Payload payload) throws IOException {
     Upload upload = store.begin(key);
     var receipts = new ConcurrentSkipListMap<Integer, Receipt>();
     try {
@@ -43,14 +59,24 @@ final class UploadInParts {
           Streams.PER_OBJECT,
           part -> receipts.put(part.number(), store.put(upload, part)));
     } catch (IOException | RuntimeException e) {
-      var _ =
-          CompletableFuture.runAsync(() -> abort(store, upload), Thread::startVirtualThread)
-              .completeOnTimeout(null, ABORT_MS, TimeUnit.MILLISECONDS)
-              .join();
+      abortBriefly(store, upload);
       throw e;
     }
-    // If this fails it may still be under way, and an abort could take parts out of the file.
-    store.complete(upload, List.copyOf(receipts.values()));
+    var heard = new Completion();
+    try {
+      store.complete(upload, List.copyOf(receipts.values()), heard);
+    } finally {
+      if (heard.wasRefused()) {
+        abortBriefly(store, upload);
+      }
+    }
+  }
+
+  private static void abortBriefly(Multipart store, Upload upload) {
+    var _ =
+        CompletableFuture.runAsync(() -> abort(store, upload), Thread::startVirtualThread)
+            .completeOnTimeout(null, ABORT_MS, TimeUnit.MILLISECONDS)
+            .join();
   }
 
   private static List<Part> partsOf(Payload payload) {

@@ -71,6 +71,31 @@ class HedgerTest {
   }
 
   @Test
+  void anAttemptThatMakesProgressIsNotTakenToHang() throws Exception {
+    var looks = new CountDownLatch(40); // More than six attempts would take.
+    var talking =
+        new Hedger.Attempt<String>() {
+          @Override
+          public String make() throws IOException {
+            attempts.incrementAndGet();
+            try {
+              return looks.await(1, TimeUnit.MINUTES) ? "done" : "never asked";
+            } catch (InterruptedException e) {
+              throw Interruptible.interrupted(e);
+            }
+          }
+
+          @Override
+          public long progress() {
+            looks.countDown();
+            return System.nanoTime();
+          }
+        };
+    assertThat(hedger.run("1/1-a", 1, talking, _ -> {})).isEqualTo("done");
+    assertThat(attempts).hasValue(1);
+  }
+
+  @Test
   void failuresAreRetriedABoundedNumberOfTimes() {
     assertThatThrownBy(
             () ->

@@ -35,6 +35,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -153,10 +154,10 @@ class S3FailureTest {
     try (ObjectStore _ = openAt(endpoint);
         var alone = new S3Backend(S3Location.parse(location(endpoint)))) {
       var upload = new Multipart.Upload("1/1-a", "id", Instant.EPOCH);
-      assertThatThrownBy(() -> alone.multipart().complete(upload, List.of()))
+      assertThatThrownBy(() -> alone.multipart().complete(upload, List.of(), new Completion()))
           .isInstanceOf(IOException.class);
       made.set(true);
-      alone.multipart().complete(upload, List.of());
+      alone.multipart().complete(upload, List.of(), new Completion());
     }
   }
 
@@ -174,6 +175,58 @@ class S3FailureTest {
           .isThrownBy(store.tenancy()::marked)
           .withMessageContaining("cut short");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {409, 412})
+  void anUploadThatIsRefusedAtItsEndLeavesItsFileAndNoParts(int refusal) throws IOException {
+    var begun = new AtomicInteger();
+    var aborted = new CountDownLatch(1);
+    HttpHandler refusesTheFirst =
+        call -> {
+          String query = call.getRequestURI().getQuery();
+          if (query.equals("uploads")) {
+            answer(call, 200, "<R><UploadId>" + begun.incrementAndGet() + "</UploadId></R>");
+          } else if (call.getRequestMethod().equals("POST")) {
+            answer(call, query.equals("uploadId=1") ? refusal : 200, "<R><ETag>e</ETag></R>");
+          } else {
+            if (query.equals("uploadId=1")) {
+              aborted.countDown();
+            }
+            answer(call, 200, "");
+          }
+        };
+    try (ObjectStore store = openAt(serve(refusesTheFirst))) {
+      store.put("1/1-a", Payload.of(new byte[(int) (2 * UploadInParts.PART_BYTES + 1)]));
+      await(aborted, 30_000);
+    }
+    assertThat(aborted.getCount()).isZero();
+    assertThat(begun).hasValue(refusal == 409 ? 2 : 1);
+  }
+
+  @Test
+  void whiteSpaceInTheReplyToACompleteCountsAsProgress() throws IOException {
+    var heard = new Completion();
+    HttpHandler keepsTalking =
+        call -> {
+          try (call) {
+            call.sendResponseHeaders(200, 0);
+            for (int spaces = 0; spaces < 3_000 && heard.progress() < 50; spaces++) {
+              call.getResponseBody().write(' ');
+              call.getResponseBody().flush();
+              await(new CountDownLatch(1), 10);
+            }
+            call.getResponseBody().write("<R><ETag>e</ETag></R>".getBytes(UTF_8));
+          }
+        };
+    String endpoint = serve(keepsTalking);
+    try (ObjectStore _ = openAt(endpoint);
+        var alone = new S3Backend(S3Location.parse(location(endpoint)))) {
+      alone
+          .multipart()
+          .complete(new Multipart.Upload("1/1-a", "1", Instant.EPOCH), List.of(), heard);
+    }
+    assertThat(heard.progress()).isGreaterThanOrEqualTo(50);
   }
 
   @Test

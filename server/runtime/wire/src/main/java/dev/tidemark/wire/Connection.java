@@ -206,7 +206,9 @@ public final class Connection {
   }
 
   private boolean owesHello() {
-    return saidCluster != self.cluster() || saidLevel != self.level() || !Objects.equals(saidAddress, self.address());
+    return saidCluster != self.cluster()
+        || saidLevel != self.level()
+        || !Objects.equals(saidAddress, self.address());
   }
 
   private void learnLevel() {
@@ -256,8 +258,8 @@ public final class Connection {
   }
 
   /**
-   * The peer always hears of this process's cluster, level and address before any frame that follows from
-   * them.
+   * The peer always hears of this process's cluster, level and address before any frame that
+   * follows from them.
    */
   private void write(ByteBuf frame) {
     if (owesHello() && greeted()) {

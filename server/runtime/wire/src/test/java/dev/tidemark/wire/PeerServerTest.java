@@ -1,6 +1,5 @@
 package dev.tidemark.wire;
 
-import dev.tidemark.model.status.UpgradeStatus;
 import static dev.tidemark.wire.Processes.ANY_PORT;
 import static dev.tidemark.wire.Processes.PATIENCE_MS;
 import static dev.tidemark.wire.Processes.assertRefused;
@@ -12,6 +11,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.status.UpgradeStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
