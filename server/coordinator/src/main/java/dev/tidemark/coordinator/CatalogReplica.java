@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -41,6 +42,8 @@ final class CatalogReplica implements ReplicatedState {
   private final Queue<Encoded> own = new ConcurrentLinkedQueue<>();
 
   private Catalog catalog = new Catalog();
+  private long seenEpoch = -1;
+  private long epochSeenAtNanos;
   private final AtomicLong restores = new AtomicLong();
   private Optional<Cells> announced = Optional.empty();
   private IntConsumer levelWatcher = _ -> {};
@@ -93,6 +96,7 @@ final class CatalogReplica implements ReplicatedState {
       }
       announceLevel();
       announceCells();
+      noteEpoch();
       return accepted;
     }
   }
@@ -165,6 +169,18 @@ final class CatalogReplica implements ReplicatedState {
   /** Only a break makes this jump. */
   synchronized long uploadEpoch() {
     return catalog.uploadEpoch();
+  }
+
+  synchronized long epochAgeMs() {
+    noteEpoch(); // A snapshot may have brought another.
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - epochSeenAtNanos);
+  }
+
+  private void noteEpoch() {
+    if (seenEpoch != catalog.uploadEpoch()) {
+      seenEpoch = catalog.uploadEpoch();
+      epochSeenAtNanos = System.nanoTime();
+    }
   }
 
   synchronized boolean hasForked(long order) {

@@ -509,6 +509,11 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
 
     @Override
+    public long epochAgeMs() {
+      return replica.epochAgeMs();
+    }
+
+    @Override
     public CompletableFuture<Boolean> append(RecordBatch batch) {
       long started = System.nanoTime();
       var entry = new LogEntry.Planned(batch, System.currentTimeMillis());

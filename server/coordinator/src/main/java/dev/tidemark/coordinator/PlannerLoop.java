@@ -45,6 +45,9 @@ final class PlannerLoop implements AutoCloseable {
 
     CatalogImage committed();
 
+    /** How long this member has known of the present upload epoch. */
+    long epochAgeMs();
+
     /** A call that each planner takes before any other. Its answer is not used. */
     default Optional<Call<?>> opening() {
       return Optional.empty();

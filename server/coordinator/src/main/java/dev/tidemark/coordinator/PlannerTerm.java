@@ -87,6 +87,7 @@ final class PlannerTerm {
           }
         };
     leader = new Planner(around.committed(), settings, io, around.nowMs());
+    leader.resumeEpoch(around.epochAgeMs());
     around.peers().forEach(leader::connected);
     around.opening().ifPresent(call -> call(new Inbox.Called<>(call, new CompletableFuture<>())));
   }

@@ -32,6 +32,7 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
   private final Catalog catalog = new Catalog();
   private final Collection<Throwable> deaths = new ConcurrentLinkedQueue<>();
   private volatile long term = 1;
+  private volatile long epochAgeMs;
   private volatile Function<RecordBatch, CompletableFuture<Boolean>> log = this::commit;
   private volatile BooleanSupplier round = () -> true;
   private final AtomicLong restores = new AtomicLong();
@@ -140,6 +141,22 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
     assertThat(refusal(stalled.call(call))).isEqualTo(ErrorCode.OVERLOADED);
     stalled.takeBurst(0);
     assertThat(stalled.call(call)).isNotDone();
+  }
+
+  @Test
+  void aNewLeaderEndsAnEpochThatIsOverdue() {
+    awaitService();
+    long before = committed().uploadEpoch();
+    epochAgeMs = PlannerSettings.DEFAULTS.epochMs();
+    term = 2;
+    await().until(() -> committed().term() > 1);
+
+    assertThat(committed().uploadEpoch()).isGreaterThan(before);
+  }
+
+  @Override
+  public long epochAgeMs() {
+    return epochAgeMs;
   }
 
   @Override

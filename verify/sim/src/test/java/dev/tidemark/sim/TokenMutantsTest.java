@@ -47,7 +47,7 @@ class TokenMutantsTest {
 
   @Test
   void withoutFloorsANumberedWriteOutlivesItsReceipt() throws Exception {
-    assertCaught(RULES, "catalog.receipts().mayHaveDropped(numbered)", "false", "saved twice");
+    assertCaught(RULES, "catalog.receipts().mayHaveDropped(id, numbered)", "false", "saved twice");
   }
 
   @Test

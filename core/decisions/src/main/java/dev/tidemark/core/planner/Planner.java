@@ -86,6 +86,7 @@ public final class Planner {
 
   private long shellTime;
   private long tickedAt;
+  private long nextEpochAt;
 
   public Planner(Catalog committed, PlannerSettings settings, Io io, long nowMs) {
     this(committed.image(), settings, io, nowMs);
@@ -93,6 +94,7 @@ public final class Planner {
 
   public Planner(CatalogImage committed, PlannerSettings settings, Io io, long nowMs) {
     shellTime = nowMs;
+    nextEpochAt = settings.epochMs();
     var catalog = new Catalog(committed);
     state = new PlannerState(catalog, settings, new OutputBuffer(io, catalog), io);
     state.record(new CatalogRecord.TermStarted());
@@ -133,6 +135,19 @@ public final class Planner {
             tailReads,
             wakes);
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);
+  }
+
+  /**
+   * Tells a new planner, before any call, that the present upload epoch has lasted at least so
+   * long. If each began it anew, failovers would keep old keys alive, and a new write with one
+   * would be ignored ({@code EpochsTest}).
+   *
+   * <p>It makes up for two epochs at most. A leader that was paused counts less time than its
+   * followers, so more could expire the receipts of that leader's last writes at once.
+   */
+  public void resumeEpoch(long ageMs) {
+    nextEpochAt -= Math.min(ageMs, 2 * state.settings().epochMs() - 1);
+    var _ = startDueEpochs();
   }
 
   public void connected(String peer) {
@@ -286,15 +301,7 @@ public final class Planner {
           .forEach(this::announce);
     }
 
-    long epochMs = state.settings().epochMs();
-    for (long epoch = tickedAt / epochMs; epoch < state.now() / epochMs; epoch++) {
-      state.record(new CatalogRecord.EpochStarted());
-      drafts.checkpoints().expire();
-      if (state.catalog().uploadEpoch() % EPOCHS_PER_SWEEP == 0) {
-        jobs.orderSweep();
-      }
-    }
-    if (hasPassed(ANNOUNCE_MS) || hasPassed(state.settings().epochMs())) {
+    if (startDueEpochs() || hasPassed(ANNOUNCE_MS)) {
       peers.forEach(this::announce);
     }
   }
@@ -303,6 +310,19 @@ public final class Planner {
     listings.retiring(runtime);
     jobs.forget(runtime.jobs());
     allocator.forget(runtime);
+  }
+
+  /** Says whether there were any. */
+  private boolean startDueEpochs() {
+    boolean any = nextEpochAt <= state.now();
+    for (; nextEpochAt <= state.now(); nextEpochAt += state.settings().epochMs()) {
+      state.record(new CatalogRecord.EpochStarted());
+      drafts.checkpoints().expire();
+      if (state.catalog().uploadEpoch() % EPOCHS_PER_SWEEP == 0) {
+        jobs.orderSweep();
+      }
+    }
+    return any;
   }
 
   /** Whether a multiple of {@code periodMs} has gone by since the last tick. */
