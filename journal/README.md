@@ -62,6 +62,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Cells behind one address](cells.md) †: several groups, and one directory of names.
 - [Fencing a cell that has been replaced](ghost-cells.md) †: what a cell must learn before it acknowledges anything. See [A reply is final, and a name says which one it means](final-replies.md).
 - [Stopping one request, and a drop under a stream of writes](stopping-one-request.md): why a hang-up does not fence the whole call.
+- [What guards a name goes with the name](what-guards-a-name.md): fences, keys, tokens and ids, when a name changes cell.
 - [When two cells have one name](two-cells-one-name.md): refuse before a restore, and let the operator choose after one.
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
 - [Backups in a bucket, and restoring one collection](restoring-one-collection.md): numbered manifests in place of a lock, a lease on an id, and a clock for each collection.

@@ -1,0 +1,13 @@
+# MOVE-7: a write after a move's last backup was lost
+
+**Found by** a model that read the manual, which admitted it.
+
+**How it showed.** A writer that had not been stopped got 200 between the last backup and the drop. The restored collection lacked its rows.
+
+**Cause.** They were two commands, and the drop knew nothing of the backup.
+
+**Fix.** They are one: `backup --collection NAME --drop`. It takes a write token before the backup and drops with that, so the catalog refuses the drop as late after any write or other change. It tries three times, and refuses a collection that has drafts. A plain `drop` is unchanged, since restoring a spoiled collection also is a backup, later writes and a drop.
+
+**Cost.** Each try holds writes back for up to 2 s, as any drop does.
+
+**Test.** `MovedCollectionTest.theLastBackupDropsOnlyWhatItHas`.
