@@ -98,7 +98,7 @@ public sealed interface Change {
   /**
    * Replaces a run of tail entries by segments with the same writes.
    *
-   * @param cut the file name of the {@link TailCut} that has them, or null if the tail itself does
+   * @param cut the name of the {@link TailCut} that has them, or null if the tail itself does
    * @param inputs the segments that it has merged them with, and replaces too
    */
   @JsonTypeName("flush")

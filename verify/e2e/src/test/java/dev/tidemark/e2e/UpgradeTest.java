@@ -185,9 +185,10 @@ class UpgradeTest {
 
     client.write(name, new Batch().patch("d", Map.of("w", 40)));
     // Such a draft does not know whether it began before its collection's last publish.
-    assertThatThrownBy(() -> admin.publish(name, "wider", PublishRequest.DEFAULTS))
+    var checked = new PublishRequest(admin.status(name + "/wider").saved(), null);
+    assertThatThrownBy(() -> admin.publish(name, "wider", checked))
         .hasMessageContaining("from before 0.4.0");
-    PublishRequest asItIs = PublishRequest.DEFAULTS.discardingChanges();
+    PublishRequest asItIs = checked.discardingChanges();
     assertThat(rows(client, name, admin.publish(name, "wider", asItIs)))
         .isEqualTo(Map.of("a", 10L, "c", 30L, "d", 40L));
     assertThat(rows(client, name, admin.rollback(name, "patched")))

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
 
 /**
  * Saves rows in batches of neighbouring lines, several at a time. A batch waits for any earlier one
@@ -98,6 +99,25 @@ final class Batches {
     parted = false;
     while (!inFlight.isEmpty()) {
       awaitOldest();
+    }
+  }
+
+  /** Throws if a batch that was acknowledged is {@code lost}, which then counts as refused. */
+  synchronized void requireKept(LongPredicate lost) {
+    var why =
+        new TidemarkException(
+            ErrorCode.CONFLICT,
+            "the cluster was restored or restarted during the import, and has lost some of its rows");
+    boolean any = false;
+    for (int at = 0; at < sent.size(); at++) {
+      Sent batch = sent.get(at);
+      if (batch.change().state() == Future.State.SUCCESS && lost.test(batch.change().resultNow())) {
+        sent.set(at, new Sent(batch.lines(), batch.rows(), CompletableFuture.failedFuture(why)));
+        any = true;
+      }
+    }
+    if (any) {
+      throw why;
     }
   }
 

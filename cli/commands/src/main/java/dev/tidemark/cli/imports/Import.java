@@ -94,6 +94,7 @@ public final class Import {
     } finally {
       flush.run();
     }
+    batches.requireKept(client.admin().buildRules(collection).spec()::hasLost);
   }
 
   /** No other feed writes to the draft of --replace, and its publish carries their writes over. */

@@ -54,6 +54,19 @@ public final class Breaks {
         : spec.withId(catalog.floor()).withLost(new CollectionSpec.Gap(0, catalog.floor()));
   }
 
+  /**
+   * The base of the last restore or forced start that a collection or draft has been through, or 0.
+   * Those are known to be able to lose changes, and unlike a {@link #skip} they move the upload
+   * epoch to their base.
+   */
+  public static long lastLoss(Catalog catalog, CollectionSpec spec) {
+    return spec.lost().stream()
+        .mapToLong(CollectionSpec.Gap::through)
+        .filter(base -> spec.id() < base && base <= catalog.uploadEpoch() && base >= LOWEST_BASE)
+        .max()
+        .orElse(0);
+  }
+
   /** The id that the next collection gets, as {@link #inherited} has it. */
   public static long nextId(Catalog catalog) {
     return Math.max(catalog.lastCollectionId() + 1, lowestId(catalog));

@@ -5,6 +5,8 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.FlushRules;
+import dev.tidemark.core.catalog.HistoryRules;
 import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.draft.CarryOver;
@@ -48,13 +50,16 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
     if (earlier.isPresent()) {
       return earlier.get();
     }
+    HistoryRules.requireBuiltInThis(planner.catalog(), state.spec(), call);
     call.writes().forEach(write -> requireMatchedInEdition(state, write));
     carryOver.checking(runtime, call);
     List<Waiting> superseded =
         call.external() ? runtime.losses().supersededBy(call.change()) : List.of();
     ChangeRules.check(
         planner.catalog(), state, call.change(), superseded, planner.uploads().floorFor(call));
-    CatalogRecord.Saved saved = CallRules.saved(state.spec(), call);
+    CatalogRecord.Saved saved =
+        CallRules.saved(
+            state.spec(), FlushRules.asRecorded(state, call, planner.catalog().level()));
     if (call.change() instanceof Change.Seal seal) {
       List<Content> segments = Alterations.loadedFor(state, seal);
       Intake intake = Intake.of(segments, call.writes());
@@ -127,7 +132,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
     if (write.matchedBefore(state.newestSpec()) && !leftToAWorker) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
-          "the collection was published, rolled back or created again while the matches were sought; nothing was deleted, so send the call again");
+          "the collection was published, rolled back, restored or created again while the matches were sought; nothing was deleted, so send the call again");
     }
   }
 

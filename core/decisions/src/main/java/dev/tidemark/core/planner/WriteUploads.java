@@ -48,16 +48,9 @@ final class WriteUploads {
 
   /** Each of its writes has the token of its call's latest request, if that is still under way. */
   Call.Submit asLatest(Call.Submit call) {
-    return new Call.Submit(
-        call.collection(),
-        call.collectionId(),
+    return call.with(
         call.writes().stream().map(write -> asLatest(call.collection(), write)).toList(),
-        call.change(),
-        call.external(),
-        call.edition(),
-        call.job(),
-        call.dropsDeletes(),
-        call.layout());
+        call.change());
   }
 
   private Call.Write asLatest(String collection, Call.Write write) {

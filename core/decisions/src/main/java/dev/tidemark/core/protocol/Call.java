@@ -17,6 +17,7 @@ import dev.tidemark.model.RowLayout;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
@@ -311,6 +312,8 @@ public sealed interface Call<R> {
    * @param external whether a user's pipeline built the objects, so that no planner bounds how many
    *     wait
    * @param job the one that built it, whose files may be as old as it is
+   * @param history the {@link CollectionSpec#history} that it was built in, or null from a worker
+   *     that does not say
    */
   record Submit(
       String collection,
@@ -321,12 +324,13 @@ public sealed interface Call<R> {
       long edition,
       @Nullable JobId job,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropsDeletes,
-      @Nullable RowLayout layout)
+      @Nullable RowLayout layout,
+      @Nullable Long history)
       implements Call<Saved> {
     /** For a collection that has never been published or rolled back. */
     public Submit(
         String collection, long collectionId, List<Write> writes, Change change, boolean external) {
-      this(collection, collectionId, writes, change, external, 0, null, false, null);
+      this(collection, collectionId, writes, change, external, 0, null, false, null, null);
     }
 
     /** Of a change that was built for {@code spec}. */
@@ -341,7 +345,8 @@ public sealed interface Call<R> {
           spec.edition(),
           null,
           false,
-          RowLayout.of(spec));
+          RowLayout.of(spec),
+          spec.history());
     }
 
     /** Whether it saves a write, whose objects are in the store by now. */
@@ -354,15 +359,43 @@ public sealed interface Call<R> {
      * The same, as the result of a job. This leader chose its layout, which may be a checkpoint's.
      */
     public Submit by(ToPeer.Work work) {
-      var id = new JobId(work.term(), work.id());
+      int entries =
+          work.job() instanceof Job.Flush given && change instanceof Change.Flush built
+              ? TailEntries.countThrough(given.entries(), built.last())
+              : 0;
+      var id = new JobId(work.term(), work.id(), entries);
       return new Submit(
-          collection, collectionId, writes, change, external, edition, id, dropsDeletes, null);
+          collection,
+          collectionId,
+          writes,
+          change,
+          external,
+          edition,
+          id,
+          dropsDeletes,
+          null,
+          history);
     }
 
     /** The same, saying whether it lacks what {@link BuildRules#keepsDeletes} would have kept. */
     public Submit droppingDeletes(boolean drops) {
       return new Submit(
-          collection, collectionId, writes, change, external, edition, job, drops, layout);
+          collection, collectionId, writes, change, external, edition, job, drops, layout, history);
+    }
+
+    /** The same with other writes and another change. */
+    public Submit with(List<Write> others, Change other) {
+      return new Submit(
+          collection,
+          collectionId,
+          others,
+          other,
+          external,
+          edition,
+          job,
+          dropsDeletes,
+          layout,
+          history);
     }
 
     @Override
@@ -394,8 +427,12 @@ public sealed interface Call<R> {
     }
   }
 
-  /** Names a {@link ToPeer.Work}. */
-  record JobId(long term, long id) {}
+  /**
+   * Names a {@link ToPeer.Work}.
+   *
+   * @param entries how many tail entries it has built, if it is a flush and its worker says
+   */
+  record JobId(long term, long id, int entries) {}
 
   /**
    * What tells one write from another, through all its attempts.
@@ -436,16 +473,27 @@ public sealed interface Call<R> {
     }
 
     /**
-     * Whether it sought its matches in an earlier edition, or an earlier collection of the name.
+     * Whether it sought its matches in an earlier edition, in another history, or in an earlier
+     * collection of the name.
      */
     public boolean matchedBefore(CollectionSpec spec) {
       return matched != null
-          && (matched.collectionId() != spec.id() || matched.through() < spec.edition());
+          && (matched.collectionId() != spec.id()
+              || matched.through() < spec.edition()
+              || (matched.history() != null && matched.history() != spec.history()));
     }
   }
 
-  /** Where a delete by filter sought its matches: in which collection, and up to which change. */
-  record Matched(long collectionId, long through) {
+  /**
+   * Where a delete by filter sought its matches: in which collection, and up to which change.
+   *
+   * @param history as in {@link Submit}
+   */
+  record Matched(long collectionId, long through, @Nullable Long history) {
+    public Matched(long collectionId, long through) {
+      this(collectionId, through, null);
+    }
+
     /** For a draft that cannot be searched. It is before any edition, so a worker seeks them. */
     public static Matched nowhere(long collectionId) {
       return new Matched(collectionId, -1);

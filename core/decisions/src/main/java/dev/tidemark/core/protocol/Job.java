@@ -76,7 +76,7 @@ public sealed interface Job {
   /**
    * Builds the segments of some tail entries, and submits a {@link Change.Flush}.
    *
-   * @param cut the file name of the {@link TailCut} that has them, or null if the tail itself does
+   * @param cut the name of the {@link TailCut} that has them, or null if the tail itself does
    * @param merge null if they are to get segments of their own
    */
   record Flush(

@@ -66,7 +66,7 @@ final class Rig implements Planner.Io {
   private final SequencedSet<FakeNode> commanded = new LinkedHashSet<>();
   private final Deque<Adviser.Question> questions = new ArrayDeque<>();
   private int rounds;
-  private int files;
+  int files;
 
   Rig() {
     this(new Catalog());

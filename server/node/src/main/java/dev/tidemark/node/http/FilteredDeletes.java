@@ -109,6 +109,7 @@ final class FilteredDeletes {
    * is saved with its filter alone, and a worker finds the matches ({@code TightDraftTest}).
    */
   private Call.Matched match(String collection, DeleteRequest delete, ByteArrayOutputStream lines) {
+    long history = service.call(new Call.Describe(collection)).join().spec().history();
     CollectionStatus status = service.call(new Call.Status(collection)).join();
     Wait blocked = status.blocked();
     if (DraftName.isDraft(collection) && blocked != null && blocked.cause() == Wait.Cause.MEMORY) {
@@ -116,7 +117,7 @@ final class FilteredDeletes {
       return Call.Matched.nowhere(status.id());
     }
     findLines(collection, status.saved(), delete, lines);
-    return new Call.Matched(status.id(), status.saved());
+    return new Call.Matched(status.id(), status.saved(), history);
   }
 
   private void findLines(

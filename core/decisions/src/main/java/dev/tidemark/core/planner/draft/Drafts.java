@@ -232,7 +232,9 @@ public final class Drafts {
       case Call.Rollback back -> rollbacks.attempt(collection, back.checkpoint(), waiting);
       case Call.Publish publish ->
           publishes.attempt(
-              new PublishChecks(publish, collection, runtimes.get(publish.draft())), waiting);
+              new PublishChecks(
+                  planner.catalog(), publish, collection, runtimes.get(publish.draft())),
+              waiting);
     };
   }
 

@@ -1,7 +1,9 @@
 package dev.tidemark.core.planner.draft;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
+import dev.tidemark.core.catalog.HistoryRules;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
@@ -13,7 +15,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Whether a draft may be published. Each check throws the refusal that says why not. */
-record PublishChecks(Call.Publish call, CollectionRuntime collection, CollectionRuntime draft) {
+record PublishChecks(
+    Catalog catalog, Call.Publish call, CollectionRuntime collection, CollectionRuntime draft) {
   private static final double DEFAULT_SHARE = 0.9;
 
   /** In a small collection a few rows are a large share. */
@@ -29,6 +32,7 @@ record PublishChecks(Call.Publish call, CollectionRuntime collection, Collection
     // What a publish carries over is no write of the draft's, although it gets a number there.
     long lastWrite = own.mirrors() ? newest : own.lastOwn();
     Long expected = call.expectSaved();
+    HistoryRules.requireWhole(catalog, state, expected);
     if (expected != null && (expected < lastWrite || expected > newest)) {
       throw conflict("the draft's newest write is %d, and not %d".formatted(lastWrite, expected));
     }

@@ -205,6 +205,7 @@ public final class Flushes {
     CollectionState state = collection.state();
     return state
         .cuts()
+        .filter(cut -> FlushRules.canReplace(state, cut, planner.catalog().level()))
         .findFirst()
         .map(
             cut -> {
@@ -220,7 +221,7 @@ public final class Flushes {
               return new Job.Flush(
                   compaction.rules().withSpec(newest.inEdition(newest.edition(), layout)),
                   new LazyList<>(() -> TailCut.entries(cut.segment())),
-                  cut.content().rows().file());
+                  FlushRules.nameOf(cut));
             });
   }
 

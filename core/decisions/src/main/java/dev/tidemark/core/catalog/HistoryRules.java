@@ -1,0 +1,72 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps what was begun before a {@linkplain Breaks break} out of the {@linkplain
+ * CollectionSpec#history history} after it. Workers, pipelines and clients run through a restore,
+ * and need not notice it ({@code BegunBeforeABreakTest}).
+ */
+public final class HistoryRules {
+  private HistoryRules() {}
+
+  /**
+   * A compaction leaves out the rows that later writes hide. If a restore has undone those writes,
+   * its inputs are still there, and it would delete the rows that have come back.
+   */
+  public static void requireBuiltInThis(Catalog catalog, CollectionSpec spec, Call.Submit call) {
+    boolean same =
+        call.history() != null
+            ? call.history() == spec.history()
+            : call.job() == null || call.job().term() == catalog.term();
+    if (!same) {
+      throw conflict(
+          "the coordinators were restored or restarted since these objects were built; fetch the build rules and build again");
+    }
+
+    // Any other compaction is dated by its files' upload epoch, or is verified against its inputs.
+    long loss = Breaks.lastLoss(catalog, spec);
+    if (loss > 0
+        && spec.opaque()
+        && call.change() instanceof Change.Compact compact
+        && compact.outputs().isEmpty()
+        && catalog.uploadFloor() < loss
+        && compact.inputs().stream().allMatch(input -> input.segment() < loss)) {
+      throw conflict(
+          "a compaction without outputs does not show that it began after the last restore or forced start; work it out again once that is ten minutes ago, or remove its inputs by a seal");
+    }
+  }
+
+  /**
+   * Whoever fills a draft may not know that a restore has taken one of its batches, and its publish
+   * would delete those rows from the collection. So such a draft is published only as the restore
+   * left it, and only by a caller who names that state.
+   */
+  public static void requireWhole(Catalog catalog, CollectionState draft, @Nullable Long expected) {
+    if (expected != null && draft.spec().hasLost(expected)) {
+      throw conflict(
+          "the draft's write %d was lost in a restore or restart; make the draft again"
+              .formatted(expected));
+    }
+
+    long loss = Breaks.lastLoss(catalog, draft.spec());
+    String why =
+        "the draft began before a restore or forced start, which may have lost some of its writes";
+    if (loss > 0 && Objects.requireNonNull(draft.draft()).lastOwn() > loss) {
+      throw conflict(why + ", and has been written since; make the draft again");
+    }
+    if (loss > 0 && expected == null) {
+      throw conflict(why + "; check it and give its saved as expect_saved, or make it again");
+    }
+  }
+
+  private static TidemarkException conflict(String why) {
+    return new TidemarkException(ErrorCode.CONFLICT, why);
+  }
+}

@@ -1,0 +1,253 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Breaks;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.InPlaceRestore;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What workers, pipelines and clients have begun in one history does not enter another. */
+class BegunBeforeABreakTest {
+  private static final long NOW_MS = 1_800_000_000_000L;
+  private static final long BASE = Restore.base(NOW_MS);
+  private static final String DRAFT = "shop/next";
+
+  enum Break {
+    BACKUP,
+    ARCHIVE,
+    FORCED,
+    OLD_DISKS
+  }
+
+  private Rig rig = new Rig();
+  private int calls;
+
+  @BeforeEach
+  void fillShop() {
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("shop", 1, 1);
+    rig.write("shop", MB);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noJobIsSavedThoughItsFilesAreNew(Break kind) {
+    CollectionSpec before = rig.state("shop").spec();
+    ToPeer.Work work = someWork();
+    goBack(kind, rig.log.image());
+
+    Content output = output();
+    var index = new Index("title", new IndexSettings.Text("standard"), output.rows());
+    for (Change change :
+        List.of(
+            compaction("shop", List.of(output)),
+            compaction("shop", List.of()),
+            new Change.Seal(List.of(output)),
+            new Change.Swap(1, index),
+            new Change.Fold(List.of(1L), List.of(output)),
+            new Change.Flush(1, 1, null, List.of(output), List.of()))) {
+      assertConflict(Call.Submit.of(before, List.of(), change, false).by(work), "restored");
+    }
+
+    Change change = compaction("shop", List.of(output));
+    var withoutHistory = new Call.Submit("shop", before.id(), List.of(), change, false);
+    assertConflict(withoutHistory.by(work), "restored");
+    assertThat(rig.call(withoutHistory.by(someWork())).repeated()).isFalse();
+  }
+
+  @Test
+  void aJobOutlivesAChangeOfLeader() {
+    Call.Submit result = rig.submit("shop", compaction("shop", List.of(output()))).by(someWork());
+    lead(new Catalog(rig.log.image()));
+    assertThat(rig.call(result).repeated()).isFalse();
+  }
+
+  @Test
+  void aCollectionThatIsRestoredAloneTakesOnlyItsOwnJobs() {
+    Call.Submit old = rig.submit("shop", compaction("shop", List.of())).by(someWork());
+    SavedCollection saved = SavedCollection.of(rig.log.image(), "shop").orElseThrow();
+    rig.call(new Call.Drop("shop"));
+    var catalog = new Catalog(rig.log.image());
+    catalog.replay(saved.as("shop", 2, file -> "2" + file.substring(1)).into(catalog, BASE));
+    lead(catalog);
+
+    assertConflict(old, "created again");
+    Call.Submit own = rig.submit("shop", compaction("shop", List.of(output()))).by(someWork());
+    assertThat(rig.call(own).repeated()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  void norIsAnOwnEnginesCompactionWithOrWithoutFiles(Break kind) {
+    var opaque = new CollectionSpec("own", 0, 1, 1, List.of(), Map.of()).withSettings(Map.of());
+    rig.call(new Call.Create(opaque, 0));
+    rig.write("own", MB);
+    Change smaller = compaction("own", List.of(rig.content("own", ShardSet.of(0), 1, 100)));
+    Change nothing = compaction("own", List.of());
+    goBack(kind, rig.log.image());
+
+    CollectionSpec spec = rig.state("own").spec();
+    assertConflict(Call.Submit.of(spec, List.of(), smaller, true), "too long ago");
+    assertConflict(Call.Submit.of(spec, List.of(), nothing, true), "without outputs");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeleteByFilterSeeksItsMatchesAgain(Break kind) {
+    CollectionSpec before = rig.state("shop").spec();
+    goBack(kind, rig.log.image());
+
+    assertThatThrownBy(() -> rig.call(deleteMatchedIn(before)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+    assertThat(rig.call(deleteMatchedIn(rig.state("shop").spec())).repeated()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPublishCannotExpectALostWrite(Break kind) {
+    long lost = loseABatchOfADraft(kind, false);
+    rig.write("shop", 1_000);
+    assertConflict(publish(lost), "was lost");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  void aDraftThatWasFilledOnBothSidesIsNotPublished(Break kind) {
+    loseABatchOfADraft(kind, true);
+    rig.write(DRAFT, 1_000);
+    assertConflict(publish(rig.status(DRAFT).saved()), "written since");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  void oneThatIsAsItCameBackIsPublishedOnceItIsChecked(Break kind) {
+    loseABatchOfADraft(kind, true);
+    rig.write("shop", 1_000);
+    assertConflict(publish(null), "expect_saved");
+    assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDraftFromAfterABreakOutlivesARestart(Break kind) {
+    goBack(kind, rig.log.image());
+    beginDraft(true);
+    var restarted = new Catalog(rig.log.image());
+    restarted.apply(Breaks.skip(rig.log.image(), NOW_MS + 1_000));
+    lead(restarted);
+
+    rig.write(DRAFT, 1_000);
+    assertThat(await(publish(null)).change()).isGreaterThan(BASE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNewDraftsSavedIsNoLostWrite(Break kind) {
+    goBack(kind, rig.log.image());
+    await(guarded(new Call.CreateDraft("shop", DRAFT, null, true, true)));
+    assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
+  }
+
+  private long loseABatchOfADraft(Break kind, boolean copy) {
+    beginDraft(copy);
+    CatalogImage kept = rig.log.image();
+    rig.write(DRAFT, 1_000);
+    long lost = rig.status(DRAFT).saved();
+    goBack(kind, kept);
+    return lost;
+  }
+
+  private void beginDraft(boolean copy) {
+    await(guarded(new Call.CreateDraft("shop", DRAFT, null, copy, true)));
+    rig.write(DRAFT, 1_000);
+  }
+
+  private void goBack(Break kind, CatalogImage to) {
+    lead(
+        switch (kind) {
+          case BACKUP -> new Catalog(Restore.into(CatalogImage.EMPTY, to, BASE));
+          case ARCHIVE -> InPlaceRestore.into(CatalogImage.EMPTY, to, BASE);
+          case FORCED -> Breaks.forced(to, BASE);
+          case OLD_DISKS -> {
+            var catalog = new Catalog(to);
+            catalog.apply(Breaks.skip(to, NOW_MS));
+            yield catalog;
+          }
+        });
+  }
+
+  private void lead(Catalog catalog) {
+    int files = rig.files;
+    rig = new Rig(catalog);
+    rig.files = files;
+    rig.addNodes(1, 1_000 * MB);
+    rig.pass(2_000);
+  }
+
+  private ToPeer.Work someWork() {
+    return new ToPeer.Work(rig.log.term(), 1, new Job.Delete(List.of()));
+  }
+
+  private Content output() {
+    return rig.content("shop", ShardSet.of(0), 10, 1_000);
+  }
+
+  private Change compaction(String name, List<Content> outputs) {
+    long input = rig.state(name).current().pieces().getFirst().id();
+    return new Change.Compact(List.of(new Change.Input(input, ShardSet.of(0))), outputs, false);
+  }
+
+  private Call.Append deleteMatchedIn(CollectionSpec spec) {
+    var matched = new Call.Matched(spec.id(), 1, spec.history());
+    return Call.Append.of(
+        rig.state("shop").spec(),
+        new Call.Write("delete", 0, rig.log.token(), null, matched),
+        List.of(new ShardLines(0, new byte[10], 1, 1, 0, 0)));
+  }
+
+  private Call<Call.Published> publish(@Nullable Long expected) {
+    return guarded(new Call.Publish("shop", DRAFT, expected, 0.0, false, true));
+  }
+
+  private <R> R await(Call<R> call) {
+    var reply = new CompletableFuture<R>();
+    rig.offer(call, reply::complete, reply::completeExceptionally);
+    rig.pass(3_000);
+    assertThat(reply).isCompleted();
+    return reply.join();
+  }
+
+  private <R> Call<R> guarded(Call<R> call) {
+    return new Call.Guarded<>(call, "call" + ++calls, rig.log.token());
+  }
+
+  private void assertConflict(Call<?> call, String words) {
+    assertThatThrownBy(() -> rig.call(call))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining(words);
+  }
+}
