@@ -33,6 +33,7 @@ import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.exc.JacksonIOException;
 
 /**
  * One run of an engine's command, which speaks JSON-RPC 2.0 on its standard input and output, one
@@ -89,7 +90,7 @@ public final class EngineProcess implements AutoCloseable {
   private final Consumer<String> log;
   private final AtomicLong ids = new AtomicLong();
   private final ConcurrentSkipListMap<Long, Unanswered> unanswered = new ConcurrentSkipListMap<>();
-  private final BlockingQueue<byte[]> outbox = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Request> outbox = new LinkedBlockingQueue<>();
   private final AtomicReference<@Nullable String> killedFor = new AtomicReference<>();
   private final CompletableFuture<String> ended = new CompletableFuture<>();
 
@@ -130,7 +131,7 @@ public final class EngineProcess implements AutoCloseable {
     long id = ids.incrementAndGet();
     var reply = new CompletableFuture<RawJson>();
     unanswered.put(id, new Unanswered(call, new AtomicLong(System.nanoTime()), reply));
-    outbox.add(Json.write(new Request("2.0", id, call.method(), call)));
+    outbox.add(new Request("2.0", id, call.method(), call));
     String why = endedFor;
     if (why != null) {
       unanswered.remove(id);
@@ -201,18 +202,13 @@ public final class EngineProcess implements AutoCloseable {
   private void write() {
     try (OutputStream out = process.getOutputStream()) {
       while (true) {
-        byte[] line = outbox.take();
-        // A line break in JSON is only ever white space, such as that of a user's indented query.
-        for (int i = 0; i < line.length; i++) {
-          line[i] = line[i] == '\n' || line[i] == '\r' ? (byte) ' ' : line[i];
-        }
-        out.write(line);
+        Json.MAPPER.writeValue(new OneLine(out), outbox.take());
         out.write('\n');
         if (outbox.isEmpty()) {
           out.flush();
         }
       }
-    } catch (IOException | InterruptedException gone) {
+    } catch (IOException | JacksonIOException | InterruptedException gone) {
       // Its end fails every call.
     }
   }

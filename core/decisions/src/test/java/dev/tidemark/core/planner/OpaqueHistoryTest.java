@@ -8,12 +8,15 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Reindex;
 import dev.tidemark.model.TidemarkException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -287,6 +290,28 @@ class OpaqueHistoryTest {
       assertThatThrownBy(() -> pipeline.submit(SHOP, seal, null))
           .hasMessageContaining("waits for a swap");
     }
+  }
+
+  /** 0.5.0 logged a compaction without {@link CatalogRecord.Positioned}. */
+  @Test
+  @KnownBug(id = "ENGINE-24", fails = "the newest segment")
+  void anOutputThat050NumberedLiesBeneathTheSealsThatFollowedItsInputs() {
+    pipeline.seal(SHOP, 1);
+    pipeline.seal(SHOP, 2);
+    List<Piece> sealed = pipeline.served(SHOP);
+    var input = new Change.Input(sealed.getFirst().id(), sealed.getFirst().shards());
+    var compact =
+        new Change.Compact(List.of(input), pipeline.rig.seal(SHOP, 100).segments(), false);
+    var older = new Catalog(pipeline.rig.log.image());
+    older.replay(new CatalogRecord.Saved(SHOP, compact, List.of(), 0, List.of()));
+    older.replay(
+        new CatalogRecord.Skipped(SHOP, List.of(pipeline.state(SHOP).counters().change() + 1), 0));
+
+    List<Piece> upgraded = new Rig(older).state(SHOP).current().pieces();
+
+    assertThat(Collections.max(upgraded, Comparator.comparingLong(it -> it.segment().change())))
+        .as("the newest segment")
+        .isEqualTo(sealed.getLast());
   }
 
   private void assertHasJustItsBatches(String name) {

@@ -33,13 +33,11 @@ import dev.tidemark.engine.Engine;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.node.search.ClientSearch;
-import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
 import java.util.List;
@@ -219,11 +217,9 @@ final class Endpoints {
 
   private CompletableFuture<Reply> submit(Request request) {
     ChangeRequest asked = request.json(ChangeRequest.class);
-    // Without a key, the change itself makes a repeat the same change.
     String key =
         Objects.requireNonNullElseGet(
-            request.idempotencyKey(),
-            () -> "change-" + Long.toHexString(Sha256.first64Bits(Cbor.write(asked.change()))));
+            request.idempotencyKey(), () -> KeylessWrites.keyOf(asked.change()));
     var change = new Submission(asked, key, request.source());
     return saved(request, service.submit(request.collection(), change, request.writeArrival(key)));
   }

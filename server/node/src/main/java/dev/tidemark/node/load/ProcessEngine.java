@@ -2,6 +2,7 @@ package dev.tidemark.node.load;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.keeper.EngineTrouble;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
@@ -57,6 +58,11 @@ public final class ProcessEngine implements ServingEngine {
 
   private static final int UNPACED_BYTES = 1 << 20;
 
+  /** Smaller merges are bounded by their number. */
+  private static final int UNCOUNTED_BYTES = 8 << 10;
+
+  private static final long MERGING_BYTES = 96 << 20;
+
   private final String name;
   private final SupervisedEngine engine;
   private final EngineTurns turns;
@@ -67,6 +73,7 @@ public final class ProcessEngine implements ServingEngine {
   /** The names of the objects that have been in an open view. */
   private final Set<String> viewed = ConcurrentHashMap.newKeySet();
 
+  private final Shares merging = new Shares(MERGING_BYTES);
   private final AtomicLong views = new AtomicLong();
   private final Map<Long, Integer> searches = new ConcurrentHashMap<>();
 
@@ -235,7 +242,23 @@ public final class ProcessEngine implements ServingEngine {
                     left -> judged(spec, query, Beside.ANYTHING, call.apply(left))));
   }
 
+  /**
+   * Its partials stay on the heap until the engine answers, which may be long after the timeout.
+   */
   public CompletableFuture<RawJson> merge(
+      CollectionSpec spec, RawJson text, List<RawJson> partials, long timeoutMs) {
+    long bytes = partials.stream().mapToLong(partial -> partial.bytes().length).sum();
+    if (bytes <= UNCOUNTED_BYTES) {
+      return mergeNow(spec, text, partials, timeoutMs);
+    }
+    if (!merging.tryTake(spec.name(), bytes)) {
+      return CompletableFuture.failedFuture(turns.overloaded());
+    }
+    return mergeNow(spec, text, partials, timeoutMs)
+        .whenComplete((_, _) -> merging.release(spec.name(), bytes));
+  }
+
+  private CompletableFuture<RawJson> mergeNow(
       CollectionSpec spec, RawJson text, List<RawJson> partials, long timeoutMs) {
     var query = new Suspects.Query(spec.id(), List.of(), text);
     var merge = new EngineCall.Merge(settingsOf(spec), text, partials);

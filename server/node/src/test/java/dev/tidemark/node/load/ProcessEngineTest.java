@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.process.SupervisedEngine;
 import dev.tidemark.model.CollectionSpec;
@@ -105,6 +106,20 @@ class ProcessEngineTest {
       assertThat(second).succeedsWithin(PATIENCE);
       assertFails(ask(engine, "boom", PATIENCE.toMillis()), "exited with status 5");
       assertFails(ask(engine, "boom"), "has ended the engine");
+    }
+  }
+
+  @Test
+  void thePartialsOfUnansweredMergesAreBounded() throws Exception {
+    String waits = "while ! [ -e \"$0/go\" ]; do sleep 0.05; done";
+    List<String> command = List.of("/bin/sh", "-c", waits, dir.toString());
+    var query = new RawJson(new byte[] {'1'});
+    List<RawJson> partials = List.of(new RawJson(Json.write("x".repeat(25 << 20))));
+    try (var engine =
+        new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE))) {
+      var _ = engine.merge(SPEC, query, partials, 1);
+
+      assertFails(engine.merge(SPEC, query, partials, 1), "too many searches wait");
     }
   }
 
