@@ -12,4 +12,6 @@
 
 **Test.** `OpaqueCompactionTest` makes random compactions, which enter in any order, and compares the newest rows with a model. An engine whose sample says `hides` also gets `engine-check`'s rule `order`, and `chaos` rewrites its rows.
 
-**Cost.** A pipeline that joins segments by size must now pick neighbours. Outputs that 0.5.0 numbered keep their numbers, since their inputs are forgotten.
+**Cost.** A pipeline that joins segments by size must now pick neighbours.
+
+**Still open.** Outputs that 0.5.0 numbered keep their numbers, and no upgrade can find their places from what it stored. Take seals A, B and C, and rewrite A and C one after the other. Either order leaves B as change 2 and two outputs as changes 4 and 5, with the same ids. One output belongs beneath B and the other above it, and only the files, which are opaque, say which. 0.5.0 also let A and C be joined, and that output has no right place at all. Nor does a segment say which release numbered it. To refuse such collections would stop every engine that needs no order, which is all that 0.5.0's manual provided for. `OpaqueHistoryTest.anOutputThat050NumberedLiesBeneathTheSealsThatFollowedItsInputs` is expected to fail.
