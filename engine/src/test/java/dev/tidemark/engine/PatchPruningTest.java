@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +108,24 @@ class PatchPruningTest {
     assertThat(shelf.pieces.getFirst().content().editCount()).isZero();
     assertThat(shelf.pieces.getLast()).matches(PATCHES);
     assertThat(rows()).containsExactly("{'title':'oak','price':3.0}");
+  }
+
+  @Test
+  void twinRowsAreNotEachDroppedForTheOther() throws IOException {
+    seal("{'id':'a','_revision':1,'price':1}");
+    seal("{'id':'a','_revision':2,'price':2}");
+    Job other = begin(shelf.pieces.getLast()::equals, true);
+    finish(begin(shelf.pieces.getFirst()::equals, true));
+    finish(other);
+    Piece twin = shelf.pieces.getFirst();
+    Job dropsIt = begin(twin::equals, true);
+    assertThat(dropsIt.outputs()).isEmpty();
+
+    seal("{'id':'a','_patch':true,'price':3}");
+    finish(begin(Predicate.not(twin::equals), false));
+    finish(begin(Predicate.not(twin::equals), true));
+    finish(dropsIt);
+    assertThat(rows()).containsExactly("{'price':3.0}");
   }
 
   static IntStream seeds() {

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.merge;
 
+import java.util.Objects;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
@@ -70,8 +71,19 @@ public final class PatchPruning {
       return Optional.empty();
     }
     var seals = new HashSet<Long>();
-    RowWrite.forEach(inputs, write -> seals.add(write.seal()));
     var pruning = new PatchPruning(parser);
+    // This looks at the inputs by themselves. Among all entries, a whole row in them is passed over
+    // for its twin, which another job may be dropping for its sake (PatchPruningTest).
+    RowWrite.forEach(
+        inputs,
+        write -> {
+          seals.add(write.seal());
+          Row line = parser.storedLine(Objects.requireNonNull(write.step()).line());
+          pruning.possible &= LayerSizes.isColumnPatch(line);
+        });
+    if (!pruning.possible) {
+      return Optional.empty();
+    }
     RowWrite.forEach(entries, write -> pruning.carryOut(write, seals.contains(write.seal())));
     pruning.keepTraced();
     return pruning.possible ? Optional.of(pruning.kept) : Optional.empty();
@@ -98,7 +110,6 @@ public final class PatchPruning {
 
   private void carryOut(Patch patch) {
     Row line = patch.line();
-    possible &= LayerSizes.isColumnPatch(line);
     Set<String> added = addedBy(line);
     if (history.add(patch.step())) {
       line.values().keySet().forEach(field -> traces.put(new Trace.Value(field), patch));
