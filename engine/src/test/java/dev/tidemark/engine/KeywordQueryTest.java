@@ -1,5 +1,8 @@
 package dev.tidemark.engine;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import dev.tidemark.api.Hit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +45,40 @@ class KeywordQueryTest extends ShelfTest {
     assertThatThrownBy(withLittleHeap::run).isInstanceOf(HeapAllowance.Exceeded.class);
     assertThat(shelf.search(slice, OAK).total()).isEqualTo(100);
     withLittleHeap.run();
+  }
+
+  @Test
+  void aWordOfManyValuesTakesLittleHeapAndIsChargedForIt() {
+    int count = 40_000;
+    shelf.seal(
+        rows(
+            IntStream.range(0, count)
+                .mapToObj(id -> "{'id':'%d','brand':'oak %d'}".formatted(id, id))
+                .toArray(String[]::new)));
+    Slice slice = shelf.slice();
+    SearchRequest request = OAK.toBuilder().query("oak ".repeat(16)).build();
+    assertThat(shelf.search(slice, request).total()).isEqualTo(count);
+
+    Query query = Query.compile(shelf.spec(), request);
+    var aByteARow = new HeapAllowance(16L * count);
+    slice.search(query, query.shards(), Shelf::noDeadline, aByteARow, IdleCores.NONE);
+    var little = new HeapAllowance(100);
+    assertThatThrownBy(
+            () -> slice.search(query, query.shards(), Shelf::noDeadline, little, IdleCores.NONE))
+        .isInstanceOf(HeapAllowance.Exceeded.class);
+  }
+
+  @Test
+  void eachValueOfARowThatHasTheWordAddsToItsScore() {
+    shelf.seal(
+        rows(
+            "{'id':'a','brand':['oak 1']}",
+            "{'id':'b','brand':['oak 1','oak 2']}",
+            "{'id':'c','brand':['oak 1','oak 2','oak 3']}",
+            "{'id':'d','brand':['oak 1','oak 2','oak 3','oak 4']}"));
+    assertThat(shelf.search(shelf.slice(), OAK.toBuilder().limit(4).build()).hits())
+        .map(Hit::id)
+        .containsExactly("d", "c", "b", "a");
   }
 
   @Test

@@ -30,7 +30,12 @@ record FieldPostings(
     private final Block block = new Block();
     private final IntArrayList places = new IntArrayList();
     private final List<RowSet> sets = new ArrayList<>();
+    private final SearchContext context;
     private int used;
+
+    Scratch(SearchContext context) {
+      this.context = context;
+    }
 
     /** Ends the use of all the lists so far. */
     void release() {
@@ -142,14 +147,19 @@ record FieldPostings(
           streamed(matches.get().cost(), () -> CandidateSource.scoredAlike(matches.get())));
       return;
     }
-    matches
-        .get()
-        .forEach(
-            value -> {
-              int size = values.column().start(value + 2) - values.column().start(value + 1);
-              found.accept(
-                  streamed(size, () -> CandidateSource.scoredAlike(values.rowsOf(value + 1))));
-            });
+    scratch.context.checkDeadline();
+    TextMatcher matching = matches.get();
+    if (matching.cost() > 1) {
+      var rows = new KeywordPostings(matching, values);
+      scratch.context.heap.take(rows.heapBytes());
+      found.accept(rows);
+      return;
+    }
+    matching.forEach(
+        value -> {
+          int size = values.column().start(value + 2) - values.column().start(value + 1);
+          found.accept(streamed(size, () -> CandidateSource.scoredAlike(values.rowsOf(value + 1))));
+        });
   }
 
   private PostingList streamed(long size, Supplier<CandidateSource> rows) {

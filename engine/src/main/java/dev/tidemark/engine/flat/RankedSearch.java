@@ -35,7 +35,7 @@ final class RankedSearch implements SegmentSearch {
   private final QueryWords words;
   private final List<Searched> fields;
   private final Map<String, QueryPlan> plans = new HashMap<>();
-  private final FieldPostings.Scratch scratch = new FieldPostings.Scratch();
+  private final FieldPostings.Scratch scratch;
   private final Candidates candidates = new Candidates();
   private final Window window = new Window();
   private final @Nullable Booster booster;
@@ -64,6 +64,7 @@ final class RankedSearch implements SegmentSearch {
 
   RankedSearch(SearchContext context) {
     this.context = context;
+    scratch = new FieldPostings.Scratch(context);
     words = context.words();
     fields = SearchedFields.of(context.query);
     booster = Booster.of(context.query);

@@ -160,6 +160,12 @@ final class Window {
       best[place] = Math.max(best[place], score);
       sum[place] += score & summed;
     }
+    if (postings.rows() instanceof KeywordPostings keyword && keyword.hasRepeats()) {
+      for (int i = 0; i < batch.found; i++) {
+        int place = batch.places[i];
+        sum[place] += keyword.repeatsIn(batch.rows[place]) * ((int) factor & summed);
+      }
+    }
     if (closeness == Closeness.EXACT) {
       note(typed, has);
     }
