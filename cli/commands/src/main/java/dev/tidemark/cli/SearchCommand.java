@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Boost;
@@ -56,7 +57,7 @@ final class SearchCommand extends ClientCommand {
       split = ",",
       paramLabel = "FIELD=N",
       description = "Search these fields, keywords too, each counting for N.")
-  @Nullable Map<String, Double> weights;
+  Map<String, Double> weights = new LinkedHashMap<>();
 
   @Option(
       names = "--boost",
@@ -115,13 +116,13 @@ final class SearchCommand extends ClientCommand {
       names = "--facet-ranges",
       paramLabel = "FIELD=BOUNDS",
       description = "Count by range, such as price=10,50.")
-  Map<String, String> facetRanges = new LinkedHashMap<>();
+  List<String> facetRanges = new ArrayList<>();
 
   @Option(
       names = "--facet-prefix",
       paramLabel = "FIELD=START",
       description = "Count the values that start so, such as path=Home/.")
-  Map<String, String> facetPrefixes = new LinkedHashMap<>();
+  List<String> facetPrefixes = new ArrayList<>();
 
   @Option(names = "--count-groups", description = "Facets count the groups of --group-by.")
   boolean countGroups;
@@ -144,7 +145,7 @@ final class SearchCommand extends ClientCommand {
   @Option(names = "--id", paramLabel = "ID", description = "Look up only these rows.")
   @Nullable List<String> ids;
 
-  @Option(names = "--limit", paramLabel = "N", description = "Hits a page. Default: 10.")
+  @Option(names = "--limit", paramLabel = "N", description = "Hits a page. Default: 10, or one for each id.")
   @Nullable Integer limit;
 
   @Option(names = "--min-change", paramLabel = "N", description = "Wait for this seal.")
@@ -172,6 +173,8 @@ final class SearchCommand extends ClientCommand {
     boolean typed =
         !facetRanges.isEmpty() || !Stream.of(filters, scope, boosts).allMatch(List::isEmpty);
     List<Field> fields = typed ? admin.status(collection).fields() : List.of();
+    var allWeights = new LinkedHashMap<>(base.weights());
+    allWeights.putAll(weights);
     return base.toBuilder()
         .text(words.isEmpty() ? base.text() : String.join(" ", words))
         .filter(concat(base.filter(), filters.stream().map(f -> FilterText.parse(f, fields))))
@@ -182,24 +185,54 @@ final class SearchCommand extends ClientCommand {
         .without(concat(base.without(), without.stream()))
         .promote(concat(base.promote(), promote.stream()))
         .query(query == null ? base.query() : query)
-        .weights(weights == null ? base.weights() : weights)
+        .weights(allWeights)
         .boosts(concat(base.boost(), boosts.stream().map(each -> boost(each, fields))))
         .vector(vector(base.vector()))
         .stats(concat(base.stats(), stats.stream()))
         .groupBy(groupBy == null ? base.groupBy() : groupBy)
-        .select(select == null ? base.select() : select)
+        .select(union(base.select(), select))
         .highlight(highlight ? List.of() : base.highlight())
         .offset(Objects.requireNonNullElse(offset, base.offset()))
-        .ids(ids == null ? base.ids() : ids)
-        .limit(Objects.requireNonNullElse(limit, all ? Limits.MAX_HITS : base.limit()))
+        .ids(union(base.ids(), ids))
+        .limit(limitWith(base))
         .minChange(Objects.requireNonNullElse(minChange, base.minChange()))
         .pin(all || base.pin())
         .build();
   }
 
+  /** Null leaves it to the default, which depends on the ids. */
+  private @Nullable Integer limitWith(SearchRequest base) {
+    if (limit != null) {
+      return limit;
+    }
+    if (all) {
+      return Limits.MAX_HITS;
+    }
+    return Json.REPLIES.readTree(request).hasNonNull("limit") ? base.limit() : null;
+  }
+
+  private static @Nullable List<String> union(
+      @Nullable List<String> given, @Nullable List<String> more) {
+    if (given == null || more == null) {
+      return given == null ? more : given;
+    }
+    return Stream.concat(given.stream(), more.stream()).distinct().toList();
+  }
+
+  private static void forEachPair(
+      String flag, List<String> pairs, BiConsumer<String, String> action) {
+    for (String pair : pairs) {
+      String[] halves = pair.split("=", 2);
+      if (halves.length < 2) {
+        throw Checks.bad(flag + " needs a field and = before its value, not " + Checks.quote(pair));
+      }
+      action.accept(halves[0], halves[1]);
+    }
+  }
+
   private List<Facet> facets(List<Facet> given, List<Field> fields) {
     var all = new ArrayList<>(concat(given, facets.stream().map(Facet::of)));
-    facetRanges.forEach(
+    forEachPair("--facet-ranges", facetRanges,
         (field, bounds) -> {
           List<Object> typed =
               Stream.of(bounds.split(",", -1))
@@ -207,15 +240,19 @@ final class SearchCommand extends ClientCommand {
                   .toList();
           all.add(apartFrom(all, Facet.of(field).withRanges(typed), "ranges"));
         });
-    facetPrefixes.forEach(
+    forEachPair("--facet-prefix", facetPrefixes,
         (field, start) -> all.add(apartFrom(all, Facet.of(field).withPrefix(start), "prefix")));
     all.replaceAll(each -> countGroups ? each.countingGroups() : each);
     return all;
   }
 
   private static Facet apartFrom(List<Facet> others, Facet facet, String kind) {
-    boolean taken = others.stream().anyMatch(other -> other.name().equals(facet.name()));
-    return taken ? facet.named(facet.name() + " by " + kind) : facet;
+    List<String> taken = others.stream().map(Facet::name).toList();
+    String name = facet.name();
+    for (int n = 1; taken.contains(name); n++) {
+      name = facet.name() + " by " + kind + (n == 1 ? "" : " " + n);
+    }
+    return name.equals(facet.name()) ? facet : facet.named(name);
   }
 
   private static Boost boost(String text, List<Field> fields) {

@@ -1,5 +1,7 @@
 package dev.tidemark.e2e;
 
+import java.util.stream.Stream;
+import dev.tidemark.api.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +75,38 @@ class ShopSearchTest {
     assertThat(cli.ok("search", "page", "-q", "blue couhc", "--highlight", "--stats=price"))
         .containsSubsequence(
             "3 found, allowing for typos", "<mark>sofa</mark>", "price", "60", "62");
+  }
+
+  @Test
+  void noFlagOfTheCommandIsDropped() {
+    create("flags");
+    String saved = "--min-change=" + save("flags", 0, 30, "Grey chair");
+    Stream<String> ids = IntStream.range(0, 14).mapToObj(n -> "--id=p" + n);
+    Stream<String> start =
+        Stream.of("search", "flags", saved, "--json", "--request={\"ids\": [\"p20\"]}");
+    assertThat(answerOf(Stream.concat(start, ids).toArray(String[]::new)).hits()).hasSize(15);
+
+    SearchResponse page =
+        answerOf(
+            "search",
+            "flags",
+            "--json",
+            "--query=chair b1",
+            "--facet-prefix=brand=b0",
+            "--facet-prefix=brand=b1",
+            "--facet-prefix=brand=b2",
+            "--facet-ranges=price=5",
+            "--facet-ranges=price=10,20",
+            "--weight=brand=2",
+            "--select=brand",
+            "--request={\"select\": [\"price\"], \"weights\": {\"title\": 1}}");
+    assertThat(page.facets()).hasSize(5);
+    assertThat(page.matched()).isEqualTo(SearchResponse.Matched.ALL_WORDS);
+    assertThat(page.hits().getFirst().row().tree().propertyNames()).containsOnly("brand", "price");
+  }
+
+  private SearchResponse answerOf(String... command) {
+    return Json.read(cli.ok(command).getBytes(UTF_8), SearchResponse.class);
   }
 
   @Test
