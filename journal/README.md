@@ -156,6 +156,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Shared limits, slow nodes and large pages](shares-and-slow-nodes.md): no collection holds more than stays free.
 - [What a search costs a node](what-a-search-costs.md) †: the roofline, and a target that was missed.
 - [Eight times box load](eight-times-box-load.md) †: where the cores go, and why nodes inline less.
+- [Searches that outgrow one pass](searches-in-steps.md): how a search with large parts is answered wherever its shards lie.
 - [Searching twice](searching-twice.md): why eight times box load fails, and what is left of a search, a small seal and `feed`.
 - [The price of a wake-up](the-price-of-a-wake-up.md): what is left of `feed`, a search, `text` and `large`, which all miss their targets.
 - [A search waits for memory](waiting-for-memory.md): fetching together what was read in chains, and what the flags cost.

@@ -266,7 +266,7 @@ public final class Query {
 
   /** Joins two parts that are of other segments of the same shards. */
   public Partial add(Partial some, Partial others) {
-    return Merge.sum(this, some, others);
+    return Merge.sum(this, List.of(some, others));
   }
 
   /** Carries it out in one process. {@code search} gives the parts for all its shards. */

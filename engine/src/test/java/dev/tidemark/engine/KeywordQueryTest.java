@@ -1,11 +1,9 @@
 package dev.tidemark.engine;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import dev.tidemark.api.Hit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.Hit;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.known.KnownBug;

@@ -1,6 +1,5 @@
 package dev.tidemark.engine;
 
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

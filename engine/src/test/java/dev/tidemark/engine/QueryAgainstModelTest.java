@@ -12,6 +12,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.Stats;
+import dev.tidemark.engine.search.SearchSteps;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.IndexSettings;
@@ -55,6 +56,7 @@ class QueryAgainstModelTest {
     CollectionSpec spec = Samples.spec(List.of(2, 3, 8, 30).get(seed % 4));
     samples = new ShopSamples(random, spec);
     var shopping = new ShopSamples(new SplittableRandom(~seed), spec);
+    var stepping = new ShopSamples(new SplittableRandom(1_000L + seed), spec);
     var rules = new BuildRules(spec, 0, 1 << 20, 120_000);
     try (var opened = new Shelf(Engine.configured(), rules, folder)) {
       shelf = opened;
@@ -86,11 +88,14 @@ class QueryAgainstModelTest {
         for (int i = 0; i < 4; i++) {
           checkPromoting(shopping.shopPage(), shopping.promoted(), inParts);
           checkScoreInSort(shopping.shopPage(), inParts);
+          checkPromoting(
+              stepping.shopPage(), stepping.promoted(), each -> inSteps(spec, each, fresh));
         }
         for (int i = 0; i < 35; i++) {
           SearchRequest request = i < 25 ? samples.search() : shopping.shopPage();
           SearchResponse answer = inParts.apply(request);
           assertThat(answer).as("%s", request).isEqualTo(shelf.search(fresh, request));
+          assertThat(inSteps(spec, request, fresh)).as("%s", request).isEqualTo(answer);
           checkFacetsHold(request, answer, fresh);
           if (step < 12) {
             checkAgainstModel(request, answer, fresh);
@@ -98,6 +103,21 @@ class QueryAgainstModelTest {
         }
       }
     }
+  }
+
+  /** A third of the shards at a time, each summed at once. */
+  private SearchResponse inSteps(CollectionSpec spec, SearchRequest request, Slice slice) {
+    var steps = new SearchSteps(spec, request, 0);
+    SearchResponse answer = null;
+    while (answer == null) {
+      ShardSet some =
+          steps.missing().stream()
+              .limit(Math.ceilDiv(shelf.spec().shards(), 3))
+              .mapToObj(ShardSet::of)
+              .reduce(ShardSet.EMPTY, ShardSet::union);
+      answer = steps.add(List.of(slice.search(steps.query(), some, Shelf.noDeadline())), 1, 1);
+    }
+    return answer;
   }
 
   private void change() throws IOException {

@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Boost;
@@ -25,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -145,7 +145,10 @@ final class SearchCommand extends ClientCommand {
   @Option(names = "--id", paramLabel = "ID", description = "Look up only these rows.")
   @Nullable List<String> ids;
 
-  @Option(names = "--limit", paramLabel = "N", description = "Hits a page. Default: 10, or one for each id.")
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Hits a page. Default: 10, or one for each id.")
   @Nullable Integer limit;
 
   @Option(names = "--min-change", paramLabel = "N", description = "Wait for this seal.")
@@ -232,7 +235,9 @@ final class SearchCommand extends ClientCommand {
 
   private List<Facet> facets(List<Facet> given, List<Field> fields) {
     var all = new ArrayList<>(concat(given, facets.stream().map(Facet::of)));
-    forEachPair("--facet-ranges", facetRanges,
+    forEachPair(
+        "--facet-ranges",
+        facetRanges,
         (field, bounds) -> {
           List<Object> typed =
               Stream.of(bounds.split(",", -1))
@@ -240,7 +245,9 @@ final class SearchCommand extends ClientCommand {
                   .toList();
           all.add(apartFrom(all, Facet.of(field).withRanges(typed), "ranges"));
         });
-    forEachPair("--facet-prefix", facetPrefixes,
+    forEachPair(
+        "--facet-prefix",
+        facetPrefixes,
         (field, start) -> all.add(apartFrom(all, Facet.of(field).withPrefix(start), "prefix")));
     all.replaceAll(each -> countGroups ? each.countingGroups() : each);
     return all;

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record FacetCount(Object value, long count, @Nullable Object gte, @Nullable Object lt) {
+  /** A bound of five characters could otherwise have 300 digits in each of two labels. */
+  private static final int MOST_PLAIN_PLACES = 24;
+
   public FacetCount {
     value = widened(value);
     gte = gte == null ? null : widened(gte);
@@ -29,9 +32,11 @@ public record FacetCount(Object value, long count, @Nullable Object gte, @Nullab
 
   /** Clients write 50 and 50.0 as they please. */
   private static String label(@Nullable Object bound) {
-    return bound instanceof Double number
-        ? BigDecimal.valueOf(number).stripTrailingZeros().toPlainString()
-        : Objects.toString(bound, "");
+    if (!(bound instanceof Double number)) {
+      return Objects.toString(bound, "");
+    }
+    BigDecimal exact = BigDecimal.valueOf(number).stripTrailingZeros();
+    return Math.abs(exact.scale()) <= MOST_PLAIN_PLACES ? exact.toPlainString() : exact.toString();
   }
 
   /** JSON and CBOR both read a small whole number back as an Integer. */

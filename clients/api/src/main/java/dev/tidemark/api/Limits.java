@@ -40,6 +40,9 @@ public final class Limits {
   /** All the rows of one answer. */
   public static final int MAX_PAGE_BYTES = 8 << 20;
 
+  /** The answers to the searches of one call, as JSON. */
+  public static final int MAX_ANSWERS_BYTES = 32 << 20;
+
   public static final int MAX_TEXT_CHARS = 1_024;
 
   /** The words of a query, where each pair of Chinese, Japanese or Korean characters is one. */

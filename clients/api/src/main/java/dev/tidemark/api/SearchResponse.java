@@ -50,6 +50,11 @@ public record SearchResponse(
     this(version, through, total, hits, facets, cursor, explain, null, null, null);
   }
 
+  public SearchResponse withHits(List<Hit> others) {
+    return new SearchResponse(
+        version, through, total, others, facets, cursor, explain, stats, matched, groups);
+  }
+
   public SearchResponse withCursor(String other) {
     return new SearchResponse(
         version, through, total, hits, facets, other, explain, stats, matched, groups);

@@ -1,8 +1,8 @@
 package dev.tidemark.engine.flat;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.SparseFixedBitSet;

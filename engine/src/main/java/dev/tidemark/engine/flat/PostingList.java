@@ -4,7 +4,8 @@ package dev.tidemark.engine.flat;
  * The rows of one segment that have some term of a query in one field. It is read twice: without
  * scores to find the {@link Candidates}, and then with scores, for just those.
  */
-sealed interface PostingList permits KeywordPostings, ListedPostings, MarkedPostings, StreamedPostings {
+sealed interface PostingList
+    permits KeywordPostings, ListedPostings, MarkedPostings, StreamedPostings {
   /** About how many rows it has. */
   int size();
 

@@ -26,6 +26,7 @@ final class RangeFacetCounter implements FacetCounter {
     this.plan = plan;
     this.field = field;
     this.counts = counts;
+    context.heap.take((long) Long.BYTES * plan.ranges());
     byRange = new long[plan.ranges()];
     for (int range = 0; byRange.length <= MOST_MASKS && range < byRange.length; range++) {
       masked.add(new Condition(plan.filterOf(range).check(context.query.spec())));

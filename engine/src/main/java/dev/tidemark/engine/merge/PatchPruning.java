@@ -1,6 +1,5 @@
 package dev.tidemark.engine.merge;
 
-import java.util.Objects;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;

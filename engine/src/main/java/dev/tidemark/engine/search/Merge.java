@@ -69,11 +69,11 @@ public final class Merge {
     }
   }
 
-  /** What one search of the segments of both parts would have found. They have the same shards. */
-  public static Partial sum(Query query, Partial some, Partial others) {
+  /** What one search of the segments and shards of all these parts would have found. */
+  public static Partial sum(Query query, List<Partial> parts) {
     var byLevel = new TreeMap<Integer, List<Matches>>();
     var views = new TreeMap<Integer, ShardView>();
-    for (Partial part : List.of(some, others)) {
+    for (Partial part : parts) {
       part.levels()
           .forEach(each -> byLevel.computeIfAbsent(each.level(), _ -> new ArrayList<>()).add(each));
       part.explain().forEach(view -> views.merge(view.shard(), view, ShardView::with));
@@ -81,8 +81,8 @@ public final class Merge {
     List<Matches> levels =
         byLevel.values().stream().map(level -> new Merge(query, level, List.of()).sum()).toList();
     return new Partial(
-        some.shards(),
-        Census.sum(List.of(some.census(), others.census()), query),
+        parts.stream().map(Partial::shards).reduce(ShardSet.EMPTY, ShardSet::union),
+        Census.sum(parts.stream().map(Partial::census).toList(), query),
         levels,
         List.copyOf(views.values()));
   }

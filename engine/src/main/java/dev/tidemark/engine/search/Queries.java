@@ -6,6 +6,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Deadline;
+import dev.tidemark.engine.FacetPlan;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.IdleCores;
 import dev.tidemark.engine.Loosening;
@@ -22,6 +23,9 @@ import java.util.function.Predicate;
 
 /** The searches of one call. They go to the shards together, and so read the same version. */
 public record Queries(CollectionSpec spec, List<Query> each) {
+  /** What a range takes in an answer, as objects and as JSON. */
+  private static final int RANGE_BYTES = 400;
+
   /** Throws a {@code bad_request} if any does not suit the collection. */
   public static Queries compile(CollectionSpec spec, SearchCall call) {
     var each = new ArrayList<Query>(call.searches().size());
@@ -74,6 +78,22 @@ public record Queries(CollectionSpec spec, List<Query> each) {
     return shards;
   }
 
+  /** Whether {@link SearchSteps} may answer them where one pass gets {@code too_large}. */
+  public boolean mayFitInSteps() {
+    return each.size() > 1 || SearchSteps.ranksMoreThanItShows(each.getFirst());
+  }
+
+  /** The heap that their answers take beyond the parts, which list no empty range. */
+  public long rangeBytes() {
+    long ranges = 0;
+    for (Query query : each) {
+      for (FacetPlan facet : query.facets()) {
+        ranges += facet.ranges();
+      }
+    }
+    return RANGE_BYTES * ranges;
+  }
+
   public boolean hasVector() {
     return any(request -> request.vector() != null);
   }
@@ -95,7 +115,10 @@ public record Queries(CollectionSpec spec, List<Query> each) {
     return false;
   }
 
-  /** One part for each search. Several together may take no more of the heap than one could. */
+  /**
+   * One part for each search. Several together may take no more of the heap than one could. Past
+   * that, their entry asks for each by itself.
+   */
   public List<Partial> search(
       Searchable slice, ShardSet shards, Deadline deadline, HeapAllowance heap, IdleCores cores) {
     var parts = new ArrayList<Partial>(each.size());

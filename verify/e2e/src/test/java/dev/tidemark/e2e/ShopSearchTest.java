@@ -1,11 +1,10 @@
 package dev.tidemark.e2e;
 
-import java.util.stream.Stream;
-import dev.tidemark.api.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.Filter;
+import dev.tidemark.api.Json;
 import dev.tidemark.api.MultiSearchRequest;
 import dev.tidemark.api.MultiSearchResponse;
 import dev.tidemark.api.SearchRequest;
@@ -16,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;

@@ -4,6 +4,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Whoever wants a search, and knows what it looks for, which the entry does not. Its methods are
@@ -33,6 +34,19 @@ public interface Caller<P> {
    */
   default boolean asksAgain(List<Part<P>> parts) {
     return false;
+  }
+
+  /** Whether it takes the parts of one copy at a time, in {@link #takeStep}. */
+  default boolean goesInSteps() {
+    return false;
+  }
+
+  /**
+   * Takes the parts of some of the shards that it asked for. Then or later, it gives {@code next}
+   * the shards to ask at the same version. If it gives none, it gets an answer without parts.
+   */
+  default void takeStep(Answer<P> step, Consumer<ShardSet> next) {
+    throw new IllegalStateException("this search does not go in steps");
   }
 
   void answer(Answer<P> answer);

@@ -5,6 +5,7 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It waits until the gate's route is late enough and whole, and pins it.
  *   <li>It fans out. If that fails and the gate has a later route, it starts again there.
- *   <li>It fans out once more on the same route if its caller {@link Caller#asksAgain asks again}.
+ *   <li>It fans out once more on the same route if its caller {@link Caller#asksAgain asks again},
+ *       and once for each copy if that {@link Caller#goesInSteps goes in steps}.
  *   <li>Without a client's version it also waits for a confirmation, and starts again if that names
  *       a later version than it read.
  *   <li>If it does not suit its version's definition, it is refused for good only once a
@@ -53,6 +55,9 @@ final class Search<P> {
   private @Nullable Admission admission;
 
   private @Nullable FanOut<P> fanOut;
+
+  /** The last step whose parts its caller was given. */
+  private @Nullable FanOut<P> stepGiven;
 
   Search(
       QueryRouter entry,
@@ -261,8 +266,38 @@ final class Search<P> {
       return;
     }
     unsuited = null;
-    fanOut = new FanOut<>(entry, this, at, needed);
+    ask(at, needed);
+  }
+
+  private void ask(Admission at, ShardSet shards) {
+    fanOut = new FanOut<>(entry, this, at, caller.goesInSteps() ? ofOneCopy(at, shards) : shards);
     proceed();
+  }
+
+  private static ShardSet ofOneCopy(Admission at, ShardSet shards) {
+    return at.route.copies().stream()
+        .map(copy -> copy.shards().intersection(shards))
+        .filter(some -> !some.isEmpty())
+        .min(Comparator.comparingInt(ShardSet::size))
+        .orElse(shards);
+  }
+
+  private void giveStep(Admission at, FanOut<P> step) {
+    if (stepGiven == step) {
+      return;
+    }
+    stepGiven = step;
+    step.close();
+    caller.takeStep(
+        new Answer<>(at.spec, at.served.version(), at.served.through(), step.parts(), 0),
+        next ->
+            on(
+                () -> {
+                  if (fanOut == step) {
+                    stepGiven = null;
+                    ask(at, next);
+                  }
+                }));
   }
 
   /**
@@ -283,7 +318,12 @@ final class Search<P> {
   private void proceed() {
     Admission at = Objects.requireNonNull(admission);
     FanOut<P> attempt = Objects.requireNonNull(fanOut);
-    if (attempt.complete() && caller.asksAgain(attempt.parts())) {
+    if (attempt.complete() && caller.goesInSteps()) {
+      if (!attempt.needed.isEmpty()) {
+        giveStep(at, attempt);
+        return;
+      }
+    } else if (attempt.complete() && caller.asksAgain(attempt.parts())) {
       attempt.close();
       attempt = new FanOut<>(entry, this, at, attempt.needed);
       fanOut = attempt;
@@ -343,7 +383,7 @@ final class Search<P> {
               ? "this node has not reached version " + minVersion
               : "the change that was asked for is not in service yet");
     }
-    return fanOut.complete()
+    return fanOut.complete() && awaitsConfirmation
         ? new TidemarkException(
             ErrorCode.UNAVAILABLE,
             "no coordinator confirmed the current version; a search with min_version needs none")

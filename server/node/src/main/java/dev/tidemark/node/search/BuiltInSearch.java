@@ -1,5 +1,7 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.MultiSearchRequest;
 import dev.tidemark.api.MultiSearchResponse;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.api.SearchRequest;
@@ -11,7 +13,9 @@ import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Slice;
 import dev.tidemark.engine.search.Queries;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,10 +77,22 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
       List<Partial> each = part.found().unpack();
       found.add(explain ? each.stream().map(one -> one.servedBy(part.node())).toList() : each);
     }
-    List<SearchResponse> pages = queries.merge(answer.version(), answer.through(), found);
     return CompletableFuture.completedFuture(
-        call instanceof SearchRequest
-            ? pages.getFirst()
-            : new MultiSearchResponse(answer.version(), answer.through(), pages));
+        bodyOf(answer, queries.merge(answer.version(), answer.through(), found)));
+  }
+
+  Object bodyOf(Answer<ShardResult> answer, List<SearchResponse> pages) {
+    return call instanceof SearchRequest
+        ? pages.getFirst()
+        : new MultiSearchResponse(answer.version(), answer.through(), pages);
+  }
+
+  static void checkAnswerBytes(SearchCall call, long bytes) {
+    if (call instanceof MultiSearchRequest && bytes > Limits.MAX_ANSWERS_BYTES) {
+      throw new TidemarkException(
+          ErrorCode.TOO_LARGE,
+          "searches: their answers take over %d bytes together: send fewer in one call"
+              .formatted(Limits.MAX_ANSWERS_BYTES));
+    }
   }
 }

@@ -35,7 +35,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' searches: as the entry where this node is one, and otherwise by forwarding. */
@@ -179,6 +181,13 @@ public final class SearchService {
     private @Nullable EngineSearch query;
     private List<Loosening> loosenings = List.of();
     private @Nullable CollectionSpec spec;
+    private final boolean inSteps;
+    private @Nullable SteppedCall steps;
+
+    /** Whether {@code too_large} may be a matter of its parts, and not of its answer. */
+    private volatile boolean mayFitInSteps;
+
+    private final AtomicLong roundBytes = new AtomicLong();
 
     /** Ends with the search, or once the replies so far are of no more use. */
     private volatile CompletableFuture<Void> round = new CompletableFuture<>();
@@ -189,6 +198,7 @@ public final class SearchService {
         @Nullable PinnedCursor pinned,
         boolean mayForward,
         BooleanSupplier hungUp) {
+      inSteps = false;
       this.given = given;
       this.hungUp = hungUp;
       this.collection = collection;
@@ -207,16 +217,54 @@ public final class SearchService {
       }
     }
 
+    /** The same search again, in steps. */
+    private Admitted(Admitted first) {
+      inSteps = true;
+      given = first.given;
+      hungUp = first.hungUp;
+      collection = first.collection;
+      mayForward = false;
+      deadlineNanos = first.deadlineNanos;
+      request = first.request;
+      read = first.read;
+    }
+
     CompletableFuture<Found> start() {
-      CompletableFuture<Found> result = outcome.open();
-      var _ = result.whenComplete((_, _) -> round.complete(null));
-      entry.search(collection, read, request.timeoutMs(), this, wire.nowMs());
-      if (!result.isDone()) {
-        watch.run();
-      }
+      CompletableFuture<Found> result =
+          run(request.timeoutMs()).exceptionallyCompose(this::againInSteps);
       return read instanceof Read.NextPage
           ? result.exceptionallyCompose(failure -> pageAgain(result, failure))
           : result;
+    }
+
+    private CompletableFuture<Found> run(long timeoutMs) {
+      CompletableFuture<Found> result = outcome.open();
+      var _ = result.whenComplete((_, _) -> round.complete(null));
+      entry.search(collection, read, timeoutMs, this, wire.nowMs());
+      if (!result.isDone()) {
+        watch.run();
+      }
+      return result;
+    }
+
+    private CompletableFuture<Found> againInSteps(Throwable failure) {
+      if (!mayFitInSteps || Failures.refusal(failure).code() != ErrorCode.TOO_LARGE) {
+        return CompletableFuture.failedFuture(Failures.unwrap(failure));
+      }
+      var ended = new CompletableFuture<Void>();
+      if (!replies.holdSteps(collection, ended)) {
+        return CompletableFuture.failedFuture(tooManyLarge());
+      }
+      return new Admitted(this).run(leftMs()).whenComplete((_, _) -> ended.complete(null));
+    }
+
+    private long leftMs() {
+      return Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
+    }
+
+    private TidemarkException tooManyLarge() {
+      return new TidemarkException(
+          ErrorCode.OVERLOADED, "too many large answers are under way on " + wire.id());
     }
 
     private CompletableFuture<Found> pageAgain(CompletableFuture<Found> result, Throwable failure) {
@@ -241,7 +289,23 @@ public final class SearchService {
     @Override
     public ShardSet prepare(CollectionSpec spec) {
       this.spec = spec;
-      return startRound(List.of()).shards();
+      EngineSearch compiled = startRound(List.of());
+      if (compiled instanceof BuiltInSearch builtIn) {
+        mayFitInSteps = builtIn.queries().mayFitInSteps();
+        steps = inSteps ? new SteppedCall(builtIn) : null;
+      }
+      return steps == null ? compiled.shards() : steps.step().shards();
+    }
+
+    @Override
+    public boolean goesInSteps() {
+      return inSteps;
+    }
+
+    @Override
+    public void takeStep(Answer<ShardResult> step, Consumer<ShardSet> next) {
+      SteppedCall call = Objects.requireNonNull(steps);
+      threads.merge(collection, Long.MAX_VALUE, () -> next.accept(call.take(step)));
     }
 
     @Override
@@ -257,6 +321,7 @@ public final class SearchService {
       CompletableFuture<Void> last = round;
       round = new CompletableFuture<>();
       last.complete(null);
+      roundBytes.set(0);
       loosenings = next;
       query = shards.compile(Objects.requireNonNull(spec), request, next);
       return query;
@@ -264,6 +329,10 @@ public final class SearchService {
 
     @Override
     public void send(ShardRequest<ShardResult> ask) {
+      if (steps != null) {
+        query = steps.step();
+        loosenings = steps.round();
+      }
       var _ =
           dispatch(ask, Objects.requireNonNull(query))
               .whenComplete(
@@ -277,12 +346,15 @@ public final class SearchService {
     }
 
     private void received(ShardRequest<ShardResult> ask, ShardServer.Reply reply) {
-      if (replies.hold(collection, heapBytes(reply.parts()), round)) {
+      long bytes = heapBytes(reply.parts());
+      boolean fitAlone = ReplyMemory.fitAlone(roundBytes.addAndGet(bytes));
+      if (inSteps || replies.hold(collection, bytes, round)) {
         ask.answered(reply.parts(), reply.backlog());
+      } else if (fitAlone || request instanceof EngineQuery) {
+        ask.failed(tooManyLarge());
       } else {
-        ask.failed(
-            new TidemarkException(
-                ErrorCode.OVERLOADED, "too many large answers are under way on " + wire.id()));
+        mayFitInSteps = true;
+        ask.failed(new TidemarkException(ErrorCode.TOO_LARGE, "its parts do not fit in one pass"));
       }
     }
 
@@ -314,29 +386,42 @@ public final class SearchService {
         return CompletableFuture.failedFuture(
             new TidemarkException(ErrorCode.UNAVAILABLE, "no address is known for " + ask.node()));
       }
-      long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
+      long leftMs = leftMs();
+      SearchCall call = compiled instanceof BuiltInSearch builtIn ? builtIn.call() : request;
       var message =
           new ShardServer.Request(
-              collection, ask.views(), ask.length(), ask.lease(), request, loosenings, leftMs);
+              collection, ask.views(), ask.length(), ask.lease(), call, loosenings, leftMs);
       return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
     }
 
     @Override
     public void answer(Answer<ShardResult> answer) {
-      threads.merge(collection, heapBytes(answer.parts()), () -> complete(answer));
+      long ranges = query instanceof BuiltInSearch builtIn ? builtIn.queries().rangeBytes() : 0;
+      long bytes = inSteps ? Long.MAX_VALUE : heapBytes(answer.parts()) + ranges;
+      threads.merge(collection, bytes, () -> complete(answer));
+    }
+
+    private CompletableFuture<?> bodyOf(Answer<ShardResult> answer) {
+      return steps == null
+          ? Objects.requireNonNull(query).merge(answer, leftMs())
+          : steps.body(answer);
     }
 
     private void complete(Answer<ShardResult> answer) {
-      long leftMs = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-      EngineSearch compiled = Objects.requireNonNull(query);
       var _ =
           CompletableFuture.completedFuture(answer)
-              .thenCompose(parts -> compiled.merge(parts, leftMs))
+              .thenCompose(this::bodyOf)
               .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               .exceptionallyCompose(Admitted::mergeFailed)
               .thenApply(body -> answer.cursor() == 0 ? body : withPin(body, answer.cursor()))
-              .thenApply(body -> new Found(Objects.requireNonNull(spec).id(), Json.write(body)))
+              .thenApply(this::encode)
               .whenComplete(outcome::give);
+    }
+
+    private Found encode(Object body) {
+      byte[] json = Json.write(body);
+      BuiltInSearch.checkAnswerBytes(request, json.length);
+      return new Found(Objects.requireNonNull(spec).id(), json);
     }
 
     private static <T> CompletableFuture<T> mergeFailed(Throwable failure) {
@@ -384,6 +469,7 @@ public final class SearchService {
 
     @Override
     public void forward() {
+      mayFitInSteps = false; // Its entry sees to that.
       if (mayForward) {
         var _ = forwarder.toEntry(collection, request, hungUp).whenComplete(outcome::give);
       } else {
