@@ -5,6 +5,7 @@ import dev.tidemark.core.protocol.Job;
 import dev.tidemark.engine.BuiltIndex;
 import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SegmentBuilder;
@@ -18,6 +19,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.RecentObjects;
@@ -308,6 +310,28 @@ final class ChangeBuilder implements AutoCloseable {
           store.verify(object);
           return object;
         });
+  }
+
+  /**
+   * Opens objects from the store as a node would. A checksum alone passes an output that was built
+   * wrongly, and a sleeper's inputs were then deleted for it ({@code JobTest}).
+   */
+  void verifyOpens(List<StoredObject> objects) throws IOException {
+    threads.map(objects, this::open);
+  }
+
+  private StoredObject open(StoredObject object) throws IOException {
+    try {
+      return fetcher.withFromStore(
+          List.of(),
+          source -> {
+            engine.open(source.read(object), object).close();
+            return object;
+          });
+    } catch (InvalidObjectException e) {
+      throw new LostObjectException(
+          object, LostObjectException.Reason.CORRUPT, "cannot be opened: " + e.getMessage());
+    }
   }
 
   void discard(Change change) {

@@ -73,7 +73,7 @@ final class JobRunner {
       case Job.Spill spill -> {
         return builder.spill(spill);
       }
-      case Job.Verify verify -> builder.verifyStored(verify.objects());
+      case Job.Verify verify -> builder.verifyOpens(verify.objects());
       case Job.Delete delete -> store.delete(delete.files());
       case Job.Sweep order -> sweep.run(order.uploadFloor());
     }

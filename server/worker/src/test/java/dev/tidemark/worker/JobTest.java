@@ -26,6 +26,7 @@ import dev.tidemark.store.Interruptible;
 import dev.tidemark.store.Payload;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,22 @@ class JobTest extends WorkerFixture {
     assertThat(compact.inputs()).hasSize(3);
     assertThat(compact.outputs()).extracting(Content::rowCount).containsExactly(14);
     assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void anOutputIsVerifiedOnlyIfTheEngineOpensIt() throws Exception {
+    seal(rows(0, 1_000));
+    List<StoredObject> built = run(compactAll(false)).objects();
+    run(new Job.Verify(1, built));
+    var nonsense = new byte[100];
+    var object =
+        new StoredObject(
+            "1/1-nonsense", 0, nonsense.length, StoredObject.checksum(ByteBuffer.wrap(nonsense)));
+    store.put(object.file(), Payload.of(nonsense));
+
+    give(new Job.Verify(2, List.of(object)));
+
+    assertThat(next(coordinator.ended).lost()).isEqualTo(object);
   }
 
   @Test

@@ -287,7 +287,7 @@ public sealed interface Job {
     }
   }
 
-  /** Reads a waiting change's objects from the store, and checks each against its checksum. */
+  /** Reads a waiting change's objects from the store, and has the engine open each. */
   record Verify(long change, List<StoredObject> objects) implements Job {
     private static final long QUICK_BYTES = 16 << 20;
 

@@ -50,20 +50,28 @@ final class FileVerifier implements AutoCloseable {
         rest(TimeUnit.MILLISECONDS.toNanos(PAUSE_MS));
         verifyAll(hurried.drainPermits() == 0);
       }
-    } catch (InterruptedException | IOException closed) {
-      // A check throws only if it is interrupted.
+    } catch (InterruptedException closed) {
+      // The node is stopping.
     }
   }
 
-  private void verifyAll(boolean paced) throws IOException, InterruptedException {
+  private void verifyAll(boolean paced) throws InterruptedException {
     for (Map.Entry<StoredObject, Hold> each : files.entrySet()) {
       StoredObject object = each.getKey();
-      if (each.getValue().hasGoneBad() && each.getValue().equals(files.get(object))) {
+      if (hasGoneBad(each.getValue()) && each.getValue().equals(files.get(object))) {
         damaged.accept(object);
       }
       if (paced) {
         rest((long) (object.length() / BYTES_PER_SECOND * 1e9));
       }
+    }
+  }
+
+  private static boolean hasGoneBad(Hold file) {
+    try {
+      return file.hasGoneBad();
+    } catch (IOException _) {
+      return false; // It could not tell. The next round tries again.
     }
   }
 

@@ -38,11 +38,8 @@ public final class ReadBacks {
     return replacements.stream().filter(this::isVerified).toList();
   }
 
-  /** A worker has read an engine's own files from the store before it submitted them. */
   private boolean isVerified(Waiting change) {
-    return collection.state().spec().opaque()
-        || verified.contains(change.number())
-        || stored(change).isEmpty();
+    return verified.contains(change.number()) || stored(change).isEmpty();
   }
 
   private static List<StoredObject> stored(Waiting change) {

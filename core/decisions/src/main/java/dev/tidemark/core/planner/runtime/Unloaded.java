@@ -17,9 +17,11 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -148,9 +150,11 @@ public final class Unloaded {
   private boolean awaitsEngine(Waiting change) {
     CollectionState state = collection.state();
     if (state.spec().opaque() && change instanceof Waiting.Seal seal && seal.opensEdition()) {
-      return collection.isDraft()
-          && !(state.current().pieces().isEmpty()
-              && Objects.requireNonNull(seal.transfer()).withdrawable().isEmpty());
+      boolean unloaded =
+          state.current().pieces().isEmpty()
+              ? !Objects.requireNonNull(seal.transfer()).withdrawable().isEmpty()
+              : !Set.copyOf(Piece.objectsOf(state.current().pieces())).containsAll(seal.objects());
+      return collection.isDraft() && unloaded;
     }
     return state.spec().opaque();
   }

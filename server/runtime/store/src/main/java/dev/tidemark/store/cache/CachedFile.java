@@ -6,6 +6,7 @@ import dev.tidemark.store.Interruptible;
 import dev.tidemark.store.ObjectTransfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -99,8 +100,16 @@ final class CachedFile {
       if (Thread.currentThread().isInterrupted()) {
         throw e;
       }
+      requireDescriptors();
       return false;
     }
+  }
+
+  /** A process that is out of descriptors can open no file, and must not drop them all for that. */
+  private static void requireDescriptors() throws IOException {
+    Pipe probe = Pipe.open();
+    probe.sink().close();
+    probe.source().close();
   }
 
   private synchronized boolean checked(StoredObject object, long read, boolean matches) {
