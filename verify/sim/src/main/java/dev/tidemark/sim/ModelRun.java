@@ -1,5 +1,7 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.catalog.InPlaceRestore;
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
@@ -52,6 +54,7 @@ public final class ModelRun {
   private final Faults faults;
   private CatalogImage backup = new Catalog().image();
   private int backUpAtCall;
+private boolean processesRunOn;
 
   private ModelRun(long seed, Set<Feature> features) {
     this.seed = seed;
@@ -76,7 +79,14 @@ public final class ModelRun {
     return run(run, tracer);
   }
 
-  private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
+  /** The same with a break in place of the restore, through which all but the coordinators run. */
+static Verdict runThroughBreak(long seed, @Nullable Consumer<String> tracer) {
+ var run = new ModelRun(seed, EnumSet.allOf(Feature.class));
+ run.processesRunOn = true;
+ return run(run, tracer);
+}
+
+private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
     run.sim.tracer = tracer;
     try {
       run.run();
@@ -100,8 +110,7 @@ public final class ModelRun {
     }
     backUpAtCall = dice.between(5, 45);
     round(Trial.FIRST_BURSTS);
-    restore();
-    round(Trial.LATER_BURSTS);
+    if (processesRunOn) { goBack(); } else { restore(); } round(Trial.LATER_BURSTS);
   }
 
   private void addRival(String name) {
@@ -152,7 +161,7 @@ public final class ModelRun {
     if (trial.calls() >= backUpAtCall) {
       backUpAtCall = Integer.MAX_VALUE;
       Runnable end = trial.beginBackup();
-      backup = sim.log.catalog.image();
+      backup = sim.log.catalog.image(); if (processesRunOn) { backup.collections().forEach(state -> sim.store.kept.addAll(state.files())); sim.workers.forEach(worker -> worker.keepsJobs = true); }
       end.run();
     }
     sim.trace("user", request::toString);
@@ -184,6 +193,41 @@ public final class ModelRun {
     sim.servers().forEach(SimProcess::start);
     driver.sealer.start();
     sim.client.start();
+    trial.restored();
+  }
+
+
+  
+
+  /**
+   * The coordinators go back to the backup's moment: from the archive, by force, or on older disks.
+   * Some nodes hear of that only when the new history has moved on.
+   */
+  private void goBack() {
+    sim.trace("operator", () -> "takes the coordinators back");
+    sim.coordinators.forEach(SimProcess::crash);
+    for (SimNode node : sim.nodes.subList(1, sim.nodes.size())) {
+      node.pause();
+      sim.clock.after(dice.spread(1, 20_000), node::resume);
+    }
+    sim.clock.run(dice.spread(100, 5_000));
+
+    sim.restored = true;
+    long nowMs = STARTED_AT_UNIX_MS + sim.clock.nowMs();
+    
+    sim.log.catalog =
+        switch (dice.between(0, 2)) {
+          case 0 -> InPlaceRestore.into(CatalogImage.EMPTY, backup, Restore.base(nowMs));
+          case 1 -> Breaks.forced(backup, Restore.base(nowMs));
+          default -> {
+            var old = new Catalog(backup);
+            old.apply(Breaks.skip(backup, nowMs));
+            yield Breaks.forced(old.image(), Restore.base(nowMs + 1)); // A node shows the loss.
+}
+        };
+
+    sim.coordinators.forEach(SimProcess::start);
+    sim.workers.forEach(SimWorker::endKeptJobs);
     trial.restored();
   }
 }

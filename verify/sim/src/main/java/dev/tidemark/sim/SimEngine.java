@@ -47,7 +47,7 @@ final class SimEngine {
       List<ReplicaReport.Waste> waste,
       List<Piece> pieces,
       List<Piece> tail,
-      long newestSeal) {
+      long newestSeal, long history) { View in(long other) { return new View(digests, waste, pieces, tail, newestSeal, other); }
     long digest(ShardSet shards) {
       return sum(digests, shards);
     }
@@ -165,7 +165,7 @@ final class SimEngine {
     hidden.forEach(
         (piece, rows) ->
             waste.add(new ReplicaReport.Waste(piece.id(), rows, piece.content().lengthOf(rows))));
-    return new View(digests, waste, pieces, tail, newestSeal);
+    return new View(digests, waste, pieces, tail, newestSeal, 0);
   }
 
   Collection<IdWrites> byId(int shards, List<Piece> pieces) {

@@ -1,5 +1,7 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.entry.WaitingSearches;
 import dev.tidemark.core.keeper.Load;
@@ -310,9 +312,18 @@ final class SimNode extends Peer {
       }
     }
 
-    private void open(PinnedSnapshot<View> slice, List<Piece> built) {
+    /** The real engine takes an earlier view's marks as true, where the model works them out anew. */
+private void requireSameHistory(PinnedSnapshot<View> slice, @Nullable View earlier) {
+ CollectionSpec spec = slice.spec();
+ if (earlier != null && earlier.history() != spec.history() && (spec.hasLost(earlier.newestSeal()) || Breaks.lastLoss(sim.log.catalog, spec) > earlier.history())) {
+   throw new AssertionError(name + " builds " + slice.id() + " on a view of another history");
+ }
+}
+
+private void open(PinnedSnapshot<View> slice, List<Piece> built) {
       memory.opening(slice, Piece.objectsOf(built));
-      View view = sim.engine.open(slice.spec().shards(), slice.pieces(), built);
+      requireSameHistory(slice, keeper.predecessor(slice)); requireSameHistory(slice, keeper.lender(slice));
+View view = sim.engine.open(slice.spec().shards(), slice.pieces(), built).in(slice.spec().history());
       long micros = slowness * sim.costs.openMicros(view, keeper.predecessor(slice));
       sim.tally.openMicros += micros;
       long[] threads = lanes[slice.newRows() <= SMALL_OPEN_ROWS ? 0 : 1];

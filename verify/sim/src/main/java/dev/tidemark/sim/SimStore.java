@@ -15,7 +15,10 @@ final class SimStore {
   private final Set<StoredObject> lost = new LinkedHashSet<>();
   private final Set<StoredObject> readBack = new HashSet<>();
 
-  /** The changes whose uploads it acknowledges and does not keep. */
+  /** The files of a state that the archive keeps, which no job is told to delete. */
+final Set<String> kept = new HashSet<>();
+
+/** The changes whose uploads it acknowledges and does not keep. */
   Predicate<Change> swallows = _ -> false;
 
   /** A first byte takes 20 ms at the median and 120 ms at p99 when set, and otherwise 1 ms. */
@@ -71,7 +74,7 @@ final class SimStore {
     if (!sim.restored) {
       sim.history.deleting(doomed);
     }
-    doomed.forEach(files::remove);
+    doomed.stream().filter(file -> !kept.contains(file)).forEach(files::remove);
   }
 
   void restoreFile(String file) {

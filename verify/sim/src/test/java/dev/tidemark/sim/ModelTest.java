@@ -30,7 +30,14 @@ class ModelTest {
   }
 
   @Test
-  void aSeedReplays() {
+  void andEveryReplyAfterABreakThatNodesWorkersAndClientsRunThrough() {
+    assertThat(
+            LongStream.range(0, 50).parallel().mapToObj(seed -> ModelRun.runThroughBreak(seed, null)))
+        .extracting(Verdict::failure)
+        .containsOnlyNulls();
+  }
+
+@Test void aSeedReplays() {
     assertThat(run(7)).isEqualTo(run(7));
   }
 

@@ -267,7 +267,8 @@ final class Checker {
     int number = event.request().number();
     var states = new ArrayList<State>();
     if (event.action() instanceof Action.Backup) {
-      return restored == null || restored.completesFrom(state.saved) ? List.of(state) : List.of();
+      Saved kept = state.saved == null ? null : state.saved.restored();
+return restored == null || restored.completesFrom(kept) ? List.of(state) : List.of();
     } else if (step.part == Part.SELECT && event.action() instanceof Action.DeleteWhere delete) {
       for (Table view :
           state.saved == null ? List.<Table>of() : state.saved.beneath(event.request())) {

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param origin the collection's table when it began
  * @param log in the order in which they apply
  * @param overtaken whether the collection has acknowledged a call that left its table as it was
+ * @param restored whether it has been through a restore or a forced start
  */
-record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean overtaken) {
+record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean overtaken, boolean restored) {
   /**
    * One acknowledged change.
    *
@@ -52,8 +53,9 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   }
 
   static Draft of(Action.CreateDraft made, Table live) {
-    return new Draft(made, live, List.of(), false);
-  }
+    return new Draft(made, live, List.of(), false, false); }
+
+ Draft afterRestore() { return new Draft(made, origin, log, overtaken, true); }
 
   private boolean isCopyThatFollows() {
     return made.copy() && made.follow();
@@ -64,7 +66,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     var longer = new ArrayList<>(log);
     boolean goesFirst = entry.own && !isCopyThatFollows();
     longer.add(goesFirst ? (int) log.stream().filter(Entry::own).count() : log.size(), entry);
-    return new Draft(made, origin, longer, overtaken);
+    return new Draft(made, origin, longer, overtaken, restored);
   }
 
   /**
@@ -79,7 +81,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
         var rest = new ArrayList<>(adopted.log);
         rest.remove(entry);
         var seal = new Action.Write(write.lines(), write.path(), null);
-        adopted = new Draft(made, origin, rest, true).with(new Entry(true, seal, entry.lines, 0));
+        adopted = new Draft(made, origin, rest, true, restored).with(new Entry(true, seal, entry.lines, 0));
         drafts.add(adopted);
       }
     }
@@ -94,7 +96,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   }
 
   Draft overtake() {
-    return new Draft(made, origin, log, true);
+    return new Draft(made, origin, log, true, restored);
   }
 
   /**

@@ -252,7 +252,7 @@ final class Reference {
   private List<Outcome> publish(Action.Publish publish) {
     Draft draft = draft();
     Long expected = publish.expectSaved();
-    if (expected != null && draft.hasOwnWriteAfter(expected)) {
+    if (expected == null ? draft.restored() : draft.hasOwnWriteAfter(expected)) {
       return only(CONFLICT);
     }
     var outcomes = new ArrayList<Outcome>();
