@@ -227,6 +227,9 @@ final class CatalogReplica implements ReplicatedState {
   /** Snapshots keep digests of this, so what goes into it is part of the log's format. */
   @Override
   public synchronized long summary() {
+    if (catalog.level() >= FeatureLevels.SECOND) {
+      return CatalogDigest.of(catalog.image());
+    }
     long summary = checksum(catalog.position(), catalog.term());
     for (CollectionState state : catalog.collections()) {
       Counters counters = state.counters();

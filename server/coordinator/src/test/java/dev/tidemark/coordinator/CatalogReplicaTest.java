@@ -10,12 +10,14 @@ import dev.tidemark.core.catalog.ReceiptBucket;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.StagedReceipts;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
@@ -77,6 +79,38 @@ class CatalogReplicaTest {
     var other = new CatalogReplica(_ -> {});
     other.restore(new ByteArrayInputStream(snapshot.toByteArray()));
     assertThat(other.summary()).isEqualTo(summaries.getLast());
+  }
+
+  @Test
+  void fromTheSecondLevelOnItTellsApartCatalogsWithTheSameCounters(@TempDir Path dir)
+      throws IOException {
+    var shop = new Shop(ObjectStore.open(dir.toString()));
+    shop.create("shop");
+    shop.seal("shop");
+    List<CatalogRecord> differences =
+        List.of(
+            new CatalogRecord.NextAbandoned("shop"),
+            new CatalogRecord.RewriteOrdered("shop"),
+            new CatalogRecord.Checkpointed("shop", "good", 0),
+            new CatalogRecord.Checkpointed("shop", "bad", 0),
+            new CatalogRecord.Redefined("shop", shop.state("shop").spec().withCopies(7)),
+            new CatalogRecord.EpochStarted(),
+            new CatalogRecord.StoreStamped(5),
+            CatalogRecord.Called.NEXT_REVISION);
+
+    for (int level : List.of(FeatureLevels.FIRST, FeatureLevels.SECOND)) {
+      var summaries = new HashSet<Long>();
+      for (CatalogRecord difference : differences) {
+        var replica = new CatalogReplica(_ -> {});
+        replica.restore(new ByteArrayInputStream(Format.pack(shop.image())));
+        var batch =
+            new RecordBatch(
+                replica.position(), List.of(new CatalogRecord.LevelRaised(level), difference));
+        assertThat(replica.apply(Format.encode(new LogEntry.Planned(batch)))).isTrue();
+        summaries.add(replica.summary());
+      }
+      assertThat(summaries).hasSize(level == FeatureLevels.FIRST ? 1 : differences.size());
+    }
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.InPlaceRestore;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.InPlaceRestore;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.planner.state.PlannerSettings;
@@ -54,7 +54,7 @@ public final class ModelRun {
   private final Faults faults;
   private CatalogImage backup = new Catalog().image();
   private int backUpAtCall;
-private boolean processesRunOn;
+  private boolean processesRunOn;
 
   private ModelRun(long seed, Set<Feature> features) {
     this.seed = seed;
@@ -80,13 +80,13 @@ private boolean processesRunOn;
   }
 
   /** The same with a break in place of the restore, through which all but the coordinators run. */
-static Verdict runThroughBreak(long seed, @Nullable Consumer<String> tracer) {
- var run = new ModelRun(seed, EnumSet.allOf(Feature.class));
- run.processesRunOn = true;
- return run(run, tracer);
-}
+  static Verdict runThroughBreak(long seed, @Nullable Consumer<String> tracer) {
+    var run = new ModelRun(seed, EnumSet.allOf(Feature.class));
+    run.processesRunOn = true;
+    return run(run, tracer);
+  }
 
-private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
+  private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
     run.sim.tracer = tracer;
     try {
       run.run();
@@ -110,7 +110,12 @@ private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
     }
     backUpAtCall = dice.between(5, 45);
     round(Trial.FIRST_BURSTS);
-    if (processesRunOn) { goBack(); } else { restore(); } round(Trial.LATER_BURSTS);
+    if (processesRunOn) {
+      goBack();
+    } else {
+      restore();
+    }
+    round(Trial.LATER_BURSTS);
   }
 
   private void addRival(String name) {
@@ -161,7 +166,11 @@ private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
     if (trial.calls() >= backUpAtCall) {
       backUpAtCall = Integer.MAX_VALUE;
       Runnable end = trial.beginBackup();
-      backup = sim.log.catalog.image(); if (processesRunOn) { backup.collections().forEach(state -> sim.store.kept.addAll(state.files())); sim.workers.forEach(worker -> worker.keepsJobs = true); }
+      backup = sim.log.catalog.image();
+      if (processesRunOn) {
+        backup.collections().forEach(state -> sim.store.kept.addAll(state.files()));
+        sim.workers.forEach(worker -> worker.keepsJobs = true);
+      }
       end.run();
     }
     sim.trace("user", request::toString);
@@ -196,9 +205,6 @@ private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
     trial.restored();
   }
 
-
-  
-
   /**
    * The coordinators go back to the backup's moment: from the archive, by force, or on older disks.
    * Some nodes hear of that only when the new history has moved on.
@@ -214,7 +220,7 @@ private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
 
     sim.restored = true;
     long nowMs = STARTED_AT_UNIX_MS + sim.clock.nowMs();
-    
+
     sim.log.catalog =
         switch (dice.between(0, 2)) {
           case 0 -> InPlaceRestore.into(CatalogImage.EMPTY, backup, Restore.base(nowMs));
@@ -223,7 +229,7 @@ private static Verdict run(ModelRun run, @Nullable Consumer<String> tracer) {
             var old = new Catalog(backup);
             old.apply(Breaks.skip(backup, nowMs));
             yield Breaks.forced(old.image(), Restore.base(nowMs + 1)); // A node shows the loss.
-}
+          }
         };
 
     sim.coordinators.forEach(SimProcess::start);

@@ -47,7 +47,12 @@ final class SimEngine {
       List<ReplicaReport.Waste> waste,
       List<Piece> pieces,
       List<Piece> tail,
-      long newestSeal, long history) { View in(long other) { return new View(digests, waste, pieces, tail, newestSeal, other); }
+      long newestSeal,
+      long history) {
+    View in(long other) {
+      return new View(digests, waste, pieces, tail, newestSeal, other);
+    }
+
     long digest(ShardSet shards) {
       return sum(digests, shards);
     }

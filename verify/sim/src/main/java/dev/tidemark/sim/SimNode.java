@@ -1,6 +1,5 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.entry.WaitingSearches;
@@ -15,6 +14,7 @@ import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -312,18 +312,25 @@ final class SimNode extends Peer {
       }
     }
 
-    /** The real engine takes an earlier view's marks as true, where the model works them out anew. */
-private void requireSameHistory(PinnedSnapshot<View> slice, @Nullable View earlier) {
- CollectionSpec spec = slice.spec();
- if (earlier != null && earlier.history() != spec.history() && (spec.hasLost(earlier.newestSeal()) || Breaks.lastLoss(sim.log.catalog, spec) > earlier.history())) {
-   throw new AssertionError(name + " builds " + slice.id() + " on a view of another history");
- }
-}
+    /**
+     * The real engine takes an earlier view's marks as true, where the model works them out anew.
+     */
+    private void requireSameHistory(PinnedSnapshot<View> slice, @Nullable View earlier) {
+      CollectionSpec spec = slice.spec();
+      if (earlier != null
+          && earlier.history() != spec.history()
+          && (spec.hasLost(earlier.newestSeal())
+              || Breaks.lastLoss(sim.log.catalog, spec) > earlier.history())) {
+        throw new AssertionError(name + " builds " + slice.id() + " on a view of another history");
+      }
+    }
 
-private void open(PinnedSnapshot<View> slice, List<Piece> built) {
+    private void open(PinnedSnapshot<View> slice, List<Piece> built) {
       memory.opening(slice, Piece.objectsOf(built));
-      requireSameHistory(slice, keeper.predecessor(slice)); requireSameHistory(slice, keeper.lender(slice));
-View view = sim.engine.open(slice.spec().shards(), slice.pieces(), built).in(slice.spec().history());
+      requireSameHistory(slice, keeper.predecessor(slice));
+      requireSameHistory(slice, keeper.lender(slice));
+      View view =
+          sim.engine.open(slice.spec().shards(), slice.pieces(), built).in(slice.spec().history());
       long micros = slowness * sim.costs.openMicros(view, keeper.predecessor(slice));
       sim.tally.openMicros += micros;
       long[] threads = lanes[slice.newRows() <= SMALL_OPEN_ROWS ? 0 : 1];

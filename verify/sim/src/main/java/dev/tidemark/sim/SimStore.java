@@ -16,9 +16,9 @@ final class SimStore {
   private final Set<StoredObject> readBack = new HashSet<>();
 
   /** The files of a state that the archive keeps, which no job is told to delete. */
-final Set<String> kept = new HashSet<>();
+  final Set<String> kept = new HashSet<>();
 
-/** The changes whose uploads it acknowledges and does not keep. */
+  /** The changes whose uploads it acknowledges and does not keep. */
   Predicate<Change> swallows = _ -> false;
 
   /** A first byte takes 20 ms at the median and 120 ms at p99 when set, and otherwise 1 ms. */

@@ -1,6 +1,5 @@
 package dev.tidemark.sim;
 
-import java.util.ArrayList;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
@@ -14,6 +13,7 @@ import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -46,15 +46,15 @@ final class SimWorker extends Peer {
   long storeTimeoutMs;
 
   /** Whether it also keeps each job, to submit it anew as a slower twin would. */
-boolean keepsJobs;
+  boolean keepsJobs;
 
-private record Kept(long readyMs, long untilMs) {}
+  private record Kept(long readyMs, long untilMs) {}
 
   private final Map<StoredObject, Kept> kept = new HashMap<>();
   private final Set<Long> given = new HashSet<>();
   private final Set<Long> running = new LinkedHashSet<>();
   private final List<Runnable> held = new ArrayList<>();
-private long jobsTerm;
+  private long jobsTerm;
   private long beatDueMs;
 
   SimWorker(Simulation sim, String name) {
@@ -204,7 +204,8 @@ private long jobsTerm;
     }
     long bytes = inputs.stream().mapToLong(content -> content.rows().length()).sum();
     long lookUpMicros = work.job() instanceof Job.Compact job ? sim.costs.compactMicros(job) : 0;
-    Runnable finish = () -> {
+    Runnable finish =
+        () -> {
           // A long job asks for the upload epoch again before it names its file.
           long epoch = sim.log.catalog.uploadEpoch();
           CollectionSpec spec = rules.spec();
@@ -215,17 +216,23 @@ private long jobsTerm;
                       spec, List.of(new Call.Write("job-" + sim.nextId(), 0, null)), change, false)
                   .by(work),
               _ -> end(work, null, null),
-              why -> end(work, why.getMessage(), null)); };
-after(sim.store.firstByteMs() + slowness * (bytes * 1_000 / bytesPerSecond + lookUpMicros / 1_000), finish);
-if (keepsJobs) { held.add(finish); }
-}
+              why -> end(work, why.getMessage(), null));
+        };
+    after(
+        sim.store.firstByteMs()
+            + slowness * (bytes * 1_000 / bytesPerSecond + lookUpMicros / 1_000),
+        finish);
+    if (keepsJobs) {
+      held.add(finish);
+    }
+  }
 
-/** The slower twins of the jobs that it has kept end, at any time in the next seconds. */
-void endKeptJobs() {
- keepsJobs = false;
- held.forEach(finish -> after(sim.dice.between(1_000, 4_000), finish));
- held.clear();
-}
+  /** The slower twins of the jobs that it has kept end, at any time in the next seconds. */
+  void endKeptJobs() {
+    keepsJobs = false;
+    held.forEach(finish -> after(sim.dice.between(1_000, 4_000), finish));
+    held.clear();
+  }
 
   private void sweep(ToPeer.Work work, long uploadFloor) {
     List<String> old =

@@ -32,12 +32,15 @@ class ModelTest {
   @Test
   void andEveryReplyAfterABreakThatNodesWorkersAndClientsRunThrough() {
     assertThat(
-            LongStream.range(0, 50).parallel().mapToObj(seed -> ModelRun.runThroughBreak(seed, null)))
+            LongStream.range(0, 50)
+                .parallel()
+                .mapToObj(seed -> ModelRun.runThroughBreak(seed, null)))
         .extracting(Verdict::failure)
         .containsOnlyNulls();
   }
 
-@Test void aSeedReplays() {
+  @Test
+  void aSeedReplays() {
     assertThat(run(7)).isEqualTo(run(7));
   }
 

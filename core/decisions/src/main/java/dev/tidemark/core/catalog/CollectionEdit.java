@@ -9,6 +9,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -522,6 +523,14 @@ final class CollectionEdit {
     lastChange = base;
     lastSegment = base;
     return this;
+  }
+
+  /** For the {@link Upgrader}. */
+  void clearFieldsOfFormat5() {
+    current = current.with(TailSpan.NONE);
+    next = next == null ? null : new Step(next.version().with(TailSpan.NONE), next.changes());
+    orderedAt = 0;
+    unseen = null;
   }
 
   void abandonNext() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * carried into the draft as a seal. Unless the draft {@link Draft#mirrors}, what is carried lies on
  * top of its own rows, and is lifted off before it gets more of those.
  */
-sealed class SinceForkEdit permits Upgrader.OlderDraftEdit {
+sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
   /**
    * Bounds what a draft keeps on the coordinators' heaps while no worker folds the entries. A whole
    * tail fits.
@@ -96,9 +96,13 @@ sealed class SinceForkEdit permits Upgrader.OlderDraftEdit {
     ChangesSinceFork sinceFork = edit.draft().sinceFork();
     return (sinceFork != null
             && (sinceFork.entries().size() >= Draft.MAX_WAITING
-                || sinceFork.loggedBytes() >= MAX_LOGGED_BYTES
+                || sinceFork.loggedBytes() >= maxLoggedBytes()
                 || (byFilter && filtersOn(sinceFork) >= MAX_FILTERS)))
         || (edit.draft().follows() && before.waiting().size() >= Draft.MAX_WAITING);
+  }
+
+  long maxLoggedBytes() {
+    return MAX_LOGGED_BYTES;
   }
 
   private void note(
@@ -159,10 +163,14 @@ sealed class SinceForkEdit permits Upgrader.OlderDraftEdit {
         record.withoutEntries() ? List.of() : sinceFork().notCarried(),
         old == null
             ? new ChangesSinceFork.Overlay(
-                SavedRows.of(before), sinceFork().carried(), tombstones, taken)
+                savedRowsOf(before), sinceFork().carried(), tombstones, taken)
             : new ChangesSinceFork.Overlay(
                 old.beneath(), old.carried(), old.tombstones() || tombstones, old.taken()),
         age);
+  }
+
+  SavedRows savedRowsOf(CollectionState draft) {
+    return SavedRows.of(draft);
   }
 
   void layTombstones(CatalogRecord.Carried record) {

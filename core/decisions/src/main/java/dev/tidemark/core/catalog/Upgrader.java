@@ -39,13 +39,50 @@ public final class Upgrader {
       case CatalogRecord.Published r when format < 3 -> catalog.publish(r, sealedRows(r.draft()));
       case CatalogRecord.Checkpointed r when format < 3 ->
           catalog.checkpoint(r, sealedRows(r.collection()));
-      case CatalogRecord.Drafted r when format < 4 -> draft(r);
+
       // Dropped collections were not remembered.
       case CatalogRecord.Dropped(String name) when format < 4 -> catalog.remove(name);
       // Writes were not counted as usage.
       case CatalogRecord.Saved r when format < 5 -> catalog.save(r);
+      case CatalogRecord.OfCollection r when format < 5 -> replayBeforeFormat5(r);
+      case CatalogRecord.Drafted r when format < 5 -> draft(r);
       default -> catalog.replay(record);
     }
+  }
+
+  /**
+   * Replays a record without setting a field that came with format 5. A member that read its
+   * outcome from a snapshot lacks those, and as the leader it then stopped the collection's
+   * searches ({@code EveryCutTest}).
+   */
+  private void replayBeforeFormat5(CatalogRecord.OfCollection record) {
+    switch (record) {
+      case CatalogRecord.Published r -> catalog.publish(r, rowsOf(catalog.get(r.draft())));
+      case CatalogRecord.Checkpointed r ->
+          catalog.checkpoint(r, rowsOf(catalog.get(r.collection())));
+      case CatalogRecord.OfChangesSinceFork r when !awaitsUpgrade(catalog.get(r.collection())) -> {
+        String name = r.collection();
+        CollectionState owner = catalog.get(DraftName.owner(name));
+        catalog.edit(
+            r,
+            edit ->
+                new Format4DraftEdit(edit, catalog.get(name)).apply(r, owner, catalog.ageOf(name)));
+      }
+      case CatalogRecord.NextChosen _, CatalogRecord.Skipped _, CatalogRecord.RewriteOrdered _ -> {
+        catalog.replay(record);
+        catalog.edit(record, CollectionEdit::clearFieldsOfFormat5);
+      }
+      default -> catalog.replay(record);
+    }
+  }
+
+  /** Up to format 4 no seal could be withdrawn. */
+  private static SavedRows rowsOf(CollectionState state) {
+    return withoutWithdrawable(SavedRows.of(state));
+  }
+
+  private static SavedRows withoutWithdrawable(SavedRows rows) {
+    return new SavedRows(rows.spec(), rows.through(), rows.pieces(), rows.sources());
   }
 
   /**
@@ -57,8 +94,9 @@ public final class Upgrader {
     if (format < 3) {
       catalog.draft(record, sealedRows(name), owner.newestSpec().fieldsNotIn(record.spec()), null);
     } else {
-      SavedRows rows = SavedRows.of(owner);
-      catalog.draft(record, rows, List.of(), ChangesSinceFork.from(rows, false, 0));
+      SavedRows rows = rowsOf(owner);
+      long began = format < 4 ? 0 : catalog.ageOf(name);
+      catalog.draft(record, rows, List.of(), ChangesSinceFork.from(rows, format == 4, began));
     }
   }
 
@@ -67,12 +105,32 @@ public final class Upgrader {
    */
   private SavedRows sealedRows(String name) {
     CollectionState state = catalog.get(name);
-    return SavedRows.of(
-        state, state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList());
+    return withoutWithdrawable(
+        SavedRows.of(
+            state, state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList()));
+  }
+
+  /** How format 4 kept a draft's changes since the fork, where that differs from today. */
+  static sealed class Format4DraftEdit extends SinceForkEdit {
+    private static final long MAX_LOGGED_BYTES = 32 << 20;
+
+    Format4DraftEdit(CollectionEdit edit, CollectionState before) {
+      super(edit, before);
+    }
+
+    @Override
+    long maxLoggedBytes() {
+      return MAX_LOGGED_BYTES;
+    }
+
+    @Override
+    SavedRows savedRowsOf(CollectionState draft) {
+      return rowsOf(draft);
+    }
   }
 
   /** How format 3 carried a collection's changes into a draft, where that differs from today. */
-  static final class OlderDraftEdit extends SinceForkEdit {
+  static final class OlderDraftEdit extends Format4DraftEdit {
     OlderDraftEdit(CollectionEdit edit, CollectionState before) {
       super(edit, before);
     }

@@ -96,7 +96,13 @@ final class LocalCollection<S> {
     account.fallsAsleep = given.onDemand() && !assignment.entry();
     Version fresh = resolve(assignment.current(), current, next);
     Version lastNext = next;
-    next = assignment.next() == null ? null : resolve(assignment.next(), fresh, next);
+    Version freshNext = assignment.next() == null ? null : resolve(assignment.next(), fresh, next);
+    // Members that an earlier release took from format 4 can differ on where a version's tail
+    // begins. A node waited for ever for the entries between (OtherSpanTest).
+    if (snapshots.contradicts(fresh) || snapshots.contradicts(freshNext)) {
+      release(nowMs);
+    }
+    next = freshNext;
     if (assignment.current().base() == 0
         && lastNext != null
         && lastNext.number() != fresh.number()

@@ -146,6 +146,16 @@ final class Snapshots<S> implements SliceOwner<S> {
     return () -> readers.stream().anyMatch(live::contains);
   }
 
+  /** Whether it has a view of this version that reads other tail entries on top. */
+  boolean contradicts(@Nullable Version version) {
+    return version != null
+        && assigned.values().stream()
+            .anyMatch(
+                each ->
+                    each.version.tail().flushed() != version.tail().flushed()
+                        && each.id().isOf(version));
+  }
+
   void dropAll() {
     keepOnly(new LinkedHashMap<>(), new LinkedHashMap<>());
   }

@@ -268,7 +268,7 @@ final class Checker {
     var states = new ArrayList<State>();
     if (event.action() instanceof Action.Backup) {
       Saved kept = state.saved == null ? null : state.saved.restored();
-return restored == null || restored.completesFrom(kept) ? List.of(state) : List.of();
+      return restored == null || restored.completesFrom(kept) ? List.of(state) : List.of();
     } else if (step.part == Part.SELECT && event.action() instanceof Action.DeleteWhere delete) {
       for (Table view :
           state.saved == null ? List.<Table>of() : state.saved.beneath(event.request())) {

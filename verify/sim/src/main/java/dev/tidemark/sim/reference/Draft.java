@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param overtaken whether the collection has acknowledged a call that left its table as it was
  * @param restored whether it has been through a restore or a forced start
  */
-record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean overtaken, boolean restored) {
+record Draft(
+    Action.CreateDraft made, Table origin, List<Entry> log, boolean overtaken, boolean restored) {
   /**
    * One acknowledged change.
    *
@@ -53,9 +54,12 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   }
 
   static Draft of(Action.CreateDraft made, Table live) {
-    return new Draft(made, live, List.of(), false, false); }
+    return new Draft(made, live, List.of(), false, false);
+  }
 
- Draft afterRestore() { return new Draft(made, origin, log, overtaken, true); }
+  Draft afterRestore() {
+    return new Draft(made, origin, log, overtaken, true);
+  }
 
   private boolean isCopyThatFollows() {
     return made.copy() && made.follow();
@@ -81,7 +85,9 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
         var rest = new ArrayList<>(adopted.log);
         rest.remove(entry);
         var seal = new Action.Write(write.lines(), write.path(), null);
-        adopted = new Draft(made, origin, rest, true, restored).with(new Entry(true, seal, entry.lines, 0));
+        adopted =
+            new Draft(made, origin, rest, true, restored)
+                .with(new Entry(true, seal, entry.lines, 0));
         drafts.add(adopted);
       }
     }

@@ -53,9 +53,11 @@ record Saved(
     return telling(table, Draft::overtake);
   }
 
-  Saved restored() { return telling(table, Draft::afterRestore); }
+  Saved restored() {
+    return telling(table, Draft::afterRestore);
+  }
 
- private Saved telling(Table changed, UnaryOperator<Draft> news) {
+  private Saved telling(Table changed, UnaryOperator<Draft> news) {
     var told = new TreeMap<>(drafts);
     told.replaceAll((_, draft) -> news.apply(draft));
     return new Saved(changed, copies, synonyms, told, checkpoints, keyed);
