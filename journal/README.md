@@ -67,6 +67,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
 - [Backups in a bucket, and restoring one collection](restoring-one-collection.md): numbered manifests in place of a lock, a lease on an id, and a clock for each collection.
 - [The archive](the-archive.md): the log in the store, when a file may go, and how running nodes pass to a restored cluster.
+- [One history number](one-history-number.md): all that nodes, workers and clients keep through a restore, and what keeps it out.
 - [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
 - [Feature levels, and how a change is gated](feature-levels.md): two releases side by side.
 - [Handing the lead over](handing-over.md): a leader that stops or is killed costs no election timeout.

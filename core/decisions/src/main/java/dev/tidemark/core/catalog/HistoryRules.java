@@ -25,9 +25,13 @@ public final class HistoryRules {
         call.history() != null
             ? call.history() == spec.history()
             : call.job() == null || call.job().term() == catalog.term();
+    if (!same && call.external()) {
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "the coordinators were restored or restarted while this change was verified; send it again");
+    }
     if (!same) {
-      throw conflict(
-          "the coordinators were restored or restarted since these objects were built; fetch the build rules and build again");
+      throw conflict("the coordinators were restored or restarted since these objects were built");
     }
 
     // Any other compaction is dated by its files' upload epoch, or is verified against its inputs.

@@ -80,6 +80,15 @@ class BegunBeforeABreakTest {
   }
 
   @Test
+  void aPipelinesChangeThatMeetsARestartIsOnlyVerifiedAgain() {
+    Call.Submit verified =
+        Call.Submit.of(rig.state("shop").spec(), List.of(), rig.seal("shop", 100), true);
+    goBack(Break.OLD_DISKS, rig.log.image());
+    assertThatThrownBy(() -> rig.call(verified))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+  }
+
+  @Test
   void aJobOutlivesAChangeOfLeader() {
     Call.Submit result = rig.submit("shop", compaction("shop", List.of(output()))).by(someWork());
     lead(new Catalog(rig.log.image()));

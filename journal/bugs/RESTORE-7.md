@@ -1,0 +1,13 @@
+# RESTORE-7: A draft that lost a batch in a restore is published
+
+**Found by** a model that reviewed the design.
+
+**How it showed.** `import --replace` ran through a restore that lost one of its batches. It published the rest and exited 0, so 1,000 rows left the collection. A publish whose `expect_saved` named a lost write succeeded too.
+
+**Cause.** `expect_saved` was tested against a range, and the numbers that a break skips lay within it. Nothing at all noticed a lost batch in the middle.
+
+**Fix.** A lost `expect_saved` gets 409. A draft from before a restore or a forced start is published only as it came back, and only with `expect_saved`. `import` checks at its end that none of its batches is lost, with or without `--replace`, which also covers a start on older disks that the cluster cannot notice.
+
+**Cost.** Such a draft cannot be filled further, and must be made again. A script that publishes it as it is must pass `expect_saved`. A plain restart costs a draft nothing.
+
+**Tests.** `BegunBeforeABreakTest` and `LostBatchesTest`. The model of every call knows the rule.
