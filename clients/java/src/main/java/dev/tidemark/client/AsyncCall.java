@@ -83,7 +83,7 @@ final class AsyncCall<T> {
     /** A copy is made so that its holder cannot end the original. */
     @Override
     public CompletableFuture<U> copy() {
-      return completedFuture(this).thenCompose(stage -> stage);
+      return completedFuture(true).thenCompose(_ -> this);
     }
   }
 }

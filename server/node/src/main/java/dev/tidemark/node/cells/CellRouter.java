@@ -268,14 +268,14 @@ public final class CellRouter implements HttpService {
       Call.Create create, @Nullable String cell, Arrival arrival, long deadlineMs) {
     String name = create.spec().name();
     var bind = new Call.Bind(name, cell, create.expectedBytes() * create.spec().copies());
-    return naming(FIRST, ask(Home.in(FIRST), bind))
-        .handle(
-            (home, failure) ->
-                failure != null
-                    ? refuse(create, arrival, Failures.refusal(failure))
-                    : naming(
-                        home.cell(), changeIn(homes.bound(name, home), create.at(home), arrival)))
-        .thenCompose(created -> created)
+    CompletableFuture<Call.Home> bound = naming(FIRST, ask(Home.in(FIRST), bind));
+    return bound
+        .handle((_, failure) -> Optional.ofNullable(failure).map(Failures::refusal))
+        .thenCompose(
+            refusal ->
+                refusal.isPresent()
+                    ? refuse(create, arrival, refusal.get())
+                    : createIn(bound.resultNow(), create, arrival))
         .exceptionallyCompose(
             failure ->
                 Failures.refusal(failure).code() == ErrorCode.BEHIND && wire.nowMs() < deadlineMs
@@ -283,6 +283,12 @@ public final class CellRouter implements HttpService {
                         .completeOnTimeout(true, NAME_RETRY_MS, TimeUnit.MILLISECONDS)
                         .thenCompose(_ -> createAtHome(create, cell, arrival, deadlineMs))
                     : failedFuture(failure));
+  }
+
+  private CompletableFuture<CollectionStatus> createIn(
+      Call.Home home, Call.Create create, Arrival arrival) {
+    return naming(
+        home.cell(), changeIn(homes.bound(create.spec().name(), home), create.at(home), arrival));
   }
 
   /**

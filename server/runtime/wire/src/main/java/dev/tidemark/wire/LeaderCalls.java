@@ -86,6 +86,12 @@ final class LeaderCalls {
     return call instanceof Call.Submit submit && submit.isOfUploadedWrite();
   }
 
+  private static boolean isClientsChange(Call<?> call) {
+    return call instanceof Call.Append
+        || call instanceof Call.Guarded<?>
+        || (call instanceof Call.Submit submit && !submit.writes().isEmpty());
+  }
+
   private static TidemarkException stopping() {
     return new TidemarkException(ErrorCode.UNAVAILABLE, "the process is stopping");
   }
@@ -97,6 +103,10 @@ final class LeaderCalls {
     private final Runnable inDoubt;
     private @Nullable Future<?> deadline;
     private int attempts;
+
+    /** How many of them a coordinator has ended for good, as it did not lead. */
+    private int turnedAway;
+
     private long timeoutMs;
     private long pauseMs = FIRST_PAUSE_MS;
     private @Nullable CompletableFuture<byte[]> latest;
@@ -167,7 +177,11 @@ final class LeaderCalls {
         return;
       }
       switch (refusal.code()) {
-        case NOT_LEADER, UNAVAILABLE, TIMEOUT -> retryLater(attempt, refusal);
+        case NOT_LEADER -> {
+          turnedAway++;
+          retryLater(attempt, refusal);
+        }
+        case UNAVAILABLE, TIMEOUT -> retryLater(attempt, refusal);
         case INTERNAL -> giveUp(refusal);
         case OVERLOADED -> {
           if (waitsItsTurn(call)) {
@@ -177,8 +191,16 @@ final class LeaderCalls {
             refuse(attempts == 1 ? refusal : refusal.inDoubt());
           }
         }
-        default -> refuse(refusal);
+        default -> refuse(saysTooMuch(refusal) ? refusal.inDoubt() : refusal);
       }
+    }
+
+    /**
+     * An attempt whose connection broke may still wait in the leader, and be saved after the next
+     * has been refused for load. Its caller must fence it ({@code CoordinatorLinkTest}).
+     */
+    private boolean saysTooMuch(TidemarkException refusal) {
+      return refusal.code().retryable() && isClientsChange(call) && attempts - turnedAway > 1;
     }
 
     private void retryLater(int attempt, TidemarkException refusal) {

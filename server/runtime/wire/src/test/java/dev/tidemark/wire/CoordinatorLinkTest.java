@@ -10,6 +10,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
@@ -17,6 +18,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -149,6 +151,31 @@ class CoordinatorLinkTest {
     next(a.calls).completeExceptionally(new TidemarkException(ErrorCode.OVERLOADED, "full"));
     next(a.calls).complete(new Call.Saved(5, false));
     assertThat(reply.join().change()).isEqualTo(5);
+  }
+
+  @Test
+  void aChangeWhoseFirstAttemptWasLostIsNeverSaidToHaveBeenTurnedAway() throws Exception {
+    var write = new Call.Write("k", 7, WriteToken.FIRST);
+    var spec = new CollectionSpec("c", 1, 1, 1, List.of(), Map.of());
+    List<Call<?>> changes =
+        List.of(
+            Call.Append.of(spec, write, List.of()),
+            Call.Submit.of(spec, List.of(write), new Change.Seal(List.of()), false),
+            new Call.Guarded<>(new Call.Drop("c"), "k", WriteToken.FIRST));
+    a.lead(1);
+
+    for (Call<?> change : changes) {
+      for (ErrorCode code :
+          List.of(ErrorCode.BACKLOG, ErrorCode.OVER_QUOTA, ErrorCode.LOG_FULL, ErrorCode.NO_ROOM)) {
+        for (ErrorCode first : List.of(ErrorCode.UNAVAILABLE, ErrorCode.NOT_LEADER)) {
+          var reply = link.call(change, PATIENCE_MS);
+          next(a.calls).completeExceptionally(new TidemarkException(first, "no"));
+          next(a.calls).completeExceptionally(new TidemarkException(code, "full"));
+
+          assertRefused(reply, first == ErrorCode.NOT_LEADER ? code : first, "full");
+        }
+      }
+    }
   }
 
   @Test
