@@ -39,7 +39,7 @@ public final class ReadBacks {
   }
 
   private boolean isVerified(Waiting change) {
-    return verified.contains(change.number()) || stored(change).isEmpty();
+    return stored(change).isEmpty() || verified.contains(change.number());
   }
 
   private static List<StoredObject> stored(Waiting change) {
