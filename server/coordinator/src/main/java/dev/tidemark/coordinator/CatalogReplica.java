@@ -42,6 +42,7 @@ final class CatalogReplica implements ReplicatedState {
   private final Queue<Encoded> own = new ConcurrentLinkedQueue<>();
 
   private Catalog catalog = new Catalog();
+  private volatile int committedLevel = FeatureLevels.FIRST;
   private long seenEpoch = -1;
   private long epochSeenAtNanos;
   private final AtomicLong restores = new AtomicLong();
@@ -70,7 +71,9 @@ final class CatalogReplica implements ReplicatedState {
         entry instanceof LogEntry.Planned(RecordBatch batch, _)
             && batch.records().stream()
                 .anyMatch(CatalogRecord.CollectionRestored.class::isInstance);
-    byte[] bytes = hasCollection ? Format.encodeSharing(entry) : Format.encode(entry);
+    byte[] bytes =
+        Format.atLevel(
+            committedLevel, hasCollection ? Format.encodeSharing(entry) : Format.encode(entry));
     own.add(new Encoded(entry, bytes));
     return bytes;
   }
@@ -143,6 +146,7 @@ final class CatalogReplica implements ReplicatedState {
           "the cluster was finalized at feature level %d, and release %s supports %s. Start the later release"
               .formatted(catalog.level(), Health.RELEASE, FeatureLevels.SUPPORTED));
     }
+    committedLevel = catalog.level();
     levelWatcher.accept(catalog.level());
   }
 

@@ -25,10 +25,12 @@ import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Faults;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -209,9 +212,32 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   }
 
   @Test
+  void theFormatRisesWithTheFeatureLevelAndNoSooner() throws IOException {
+    assertThat(formatsWritten()).containsOnly(5);
+    var raised = new CatalogRecord.LevelRaised(FeatureLevels.SECOND);
+    var batch =
+        new RecordBatch(0, RecordBatch.ANY_TERM, List.of(new CatalogRecord.TermStarted(), raised));
+    assertThat(replica.apply(replica.encode(new LogEntry.Planned(batch)))).isTrue();
+    assertThat(formatsWritten()).containsOnly(6);
+  }
+
+  /** Of a log entry, a snapshot and a backup. */
+  private List<Integer> formatsWritten() throws IOException {
+    var formats = new ArrayList<Integer>();
+    formats.add(Format.of(replica.encode(new LogEntry.Planned(shop.batches.getFirst()))));
+    CatalogImage image = replica.image();
+    for (Object value : List.of(image, new Manifest(image, TAKEN_AT_MS, null, List.of()))) {
+      try (var in = new GZIPInputStream(new ByteArrayInputStream(Format.pack(value)))) {
+        formats.add(in.read());
+      }
+    }
+    return formats;
+  }
+
+  @Test
   void refusesALaterFormat() {
     byte[] entry = Format.encode(new LogEntry.Planned(shop.batches.getFirst()));
-    entry[0]++;
+    entry[0] = Catalog.FORMAT + 1;
     assertThatThrownBy(() -> replica.apply(entry))
         .hasMessageContaining("found format " + (Catalog.FORMAT + 1));
   }

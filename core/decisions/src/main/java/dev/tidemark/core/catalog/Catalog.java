@@ -31,8 +31,11 @@ public final class Catalog {
   /** How many upload epochs before the present one can still be committed. */
   public static final int OPEN_EPOCHS = 10;
 
-  /** The format of the log, snapshots and backups that this release writes. */
-  public static final int FORMAT = 5;
+  /**
+   * The newest format of the log, snapshots and backups. From format 5 on, a record's meaning goes
+   * by the feature level, and the format only keeps out the releases that lack that level.
+   */
+  public static final int FORMAT = 6;
 
   private long position;
   private long term;
@@ -116,7 +119,7 @@ public final class Catalog {
         || (batch.term() != RecordBatch.ANY_TERM && batch.term() != term)) {
       return false;
     }
-    batch.records().forEach(format == FORMAT ? this::replay : new Upgrader(this, format)::replay);
+    batch.records().forEach(format < 5 ? new Upgrader(this, format)::replay : this::replay);
     position++;
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.FileUse;
@@ -31,7 +32,8 @@ public record Manifest(
     @Nullable Long cluster,
     List<String> addresses,
     Map<String, String> tags,
-    @Nullable String only) {
+    @Nullable String only)
+    implements Format.OfCatalog {
   public Manifest {
     addresses = Objects.requireNonNullElse(addresses, List.of());
     tags = Objects.requireNonNullElse(tags, Map.of());

@@ -1,9 +1,11 @@
 package dev.tidemark.coordinator.disk;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Definition;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.wire.RecordCodec;
@@ -25,6 +27,7 @@ import java.util.zip.GZIPInputStream;
  */
 public final class Format {
   private static final int VERSION = Catalog.FORMAT;
+  private static final int VERSION_OF_FIRST_LEVEL = 5;
   private static final int BUFFER_BYTES = 64 << 10;
 
   /**
@@ -36,10 +39,37 @@ public final class Format {
       Set.of(
           Piece.class, Content.class, StoredObject.class, CollectionSpec.class, Definition.class);
 
+  /** A value that holds a catalog, and so has the format of that catalog's feature level. */
+  public interface OfCatalog {
+    CatalogImage catalog();
+  }
+
   private Format() {}
 
   public static byte[] encode(Object value) {
     return encode(value, Set.of());
+  }
+
+  /** Gives what was {@link #encode encoded} the format of a feature level. */
+  public static byte[] atLevel(int level, byte[] encoded) {
+    encoded[0] = (byte) versionAt(level);
+    return encoded;
+  }
+
+  /**
+   * Until the level is raised, the release before must be able to read everything. Afterwards it
+   * must not, since it would skip the fields that it does not know (StoredFormatsTest).
+   */
+  private static int versionAt(int level) {
+    return level >= FeatureLevels.SECOND ? VERSION : VERSION_OF_FIRST_LEVEL;
+  }
+
+  private static int levelOf(Object value) {
+    return switch (value) {
+      case CatalogImage image -> image.level();
+      case OfCatalog holder -> holder.catalog().level();
+      default -> FeatureLevels.FIRST;
+    };
   }
 
   /** For a value that holds a whole catalog. */
@@ -59,7 +89,7 @@ public final class Format {
 
   private static void write(Object value, OutputStream out, Set<Class<?>> shared)
       throws IOException {
-    out.write(VERSION);
+    out.write(versionAt(levelOf(value)));
     codecOf(value.getClass()).write(value, out, shared);
   }
 
