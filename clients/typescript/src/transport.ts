@@ -257,6 +257,8 @@ export class Transport {
         body: call.body,
         headers,
         signal,
+        // After a 302, fetch would send a change as a GET, which succeeds and saves nothing.
+        redirect: "manual",
       });
       text = await response.text();
     } catch (cause) {

@@ -285,3 +285,13 @@ test("a whole number beyond 2^53 keeps its digits, both ways", async (t) => {
     '{"id":"x","a":9007199254740993,"b":[-9223372036854775808,9007199254740991]}',
   );
 });
+
+test("a redirect is an error, since following it can turn a change into a read", async (t) => {
+  for (const status of [301, 302, 303, 307, 308]) {
+    const moved: Step = (response) => response.writeHead(status, { location: "/there" }).end();
+    const node = await scripted(t, moved, reply(200, {}));
+    await assert.rejects(new Tidemark({ urls: [node.url] }).addSynonyms("a", [["sofa", "couch"]]), {
+      message: new RegExp(`answered ${status}`),
+    });
+  }
+});
