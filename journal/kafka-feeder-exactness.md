@@ -41,7 +41,7 @@ Timestamps are the only order that Kafka has across partitions. If producers' cl
 | Stop at any gap. | Transactions leave gaps. |
 | **Walk each gap one batch at a time, uncommitted.** | Chosen, beside the policy. A marker moves the position by one, and an aborted batch by its records. |
 
-A consumer's fetch-ahead could answer such a check from before the loss, so `Cursor` fetches twice in that case.
+A consumer's fetch-ahead could answer such a check from before the loss, so `Cursor` fetches twice in that case. A running consumer would also ignore a cluster whose epochs have gone back, so one that stalls is replaced.
 
 ## What it cannot show
 

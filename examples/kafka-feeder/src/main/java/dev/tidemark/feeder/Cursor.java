@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -19,13 +21,15 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 final class Cursor {
   static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private final Consumer<String, byte[]> consumer;
+  private final Supplier<Consumer<String, byte[]>> connect;
+  private Consumer<String, byte[]> consumer;
   private final Map<TopicPartition, Long> prefetched = new HashMap<>();
 
   private Cursor(Properties kafka, Map<String, String> more) {
     var settings = new HashMap<>(more);
     settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "0");
-    consumer = consumer(kafka, settings);
+    connect = () -> consumer(kafka, settings);
+    consumer = connect.get();
   }
 
   static Cursor ofChunks(Properties kafka) {
@@ -57,6 +61,16 @@ final class Cursor {
     return new KafkaConsumer<>(settings, new StringDeserializer(), new ByteArrayDeserializer());
   }
 
+  /**
+   * Replaces a consumer that has stalled. After Kafka has started on older disks, its leader epochs
+   * are lower, and a consumer that has seen higher ones ignores it ({@code KafkaFaultsTest}).
+   */
+  static Consumer<String, byte[]> replace(
+      Consumer<String, byte[]> stalled, Supplier<Consumer<String, byte[]>> connect) {
+    stalled.close(CloseOptions.timeout(Duration.ZERO));
+    return connect.get();
+  }
+
   /** Gives a chunk of at least one offset. */
   Chunk read(TopicPartition partition, long from) {
     consumer.assign(List.of(partition));
@@ -73,6 +87,7 @@ final class Cursor {
     long to = consumer.position(partition, PATIENCE);
     prefetched.put(partition, to);
     if (to == from) {
+      consumer = replace(consumer, connect);
       throw new TimeoutException("nothing came from offset " + from + " of " + partition);
     }
     return new Chunk(from, to, records);

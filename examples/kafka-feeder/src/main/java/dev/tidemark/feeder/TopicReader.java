@@ -30,19 +30,21 @@ final class TopicReader {
   /** Once the scan has reached {@code ends}, it has seen all that came before {@code scanned}. */
   private record Cut(List<Long> scanned, Future<Map<TopicPartition, Long>> ends) {}
 
+  private final Properties kafka;
   private final Topic topic;
   private final BookmarkFolder bookmarks;
-  private final Consumer<String, byte[]> scanner;
+  private Consumer<String, byte[]> scanner;
   private final Cursor again;
   private final LogCheck check;
   private final List<Partition> partitions = new ArrayList<>();
   private final List<Partition> former;
   private final List<Track> grown = new ArrayList<>();
   private @Nullable Cut cut;
-  private @Nullable Cut cutAtLastLook;
+  private @Nullable Cut lastLook;
   private @Nullable Future<Map<TopicPartition, Long>> starts;
 
   TopicReader(Properties kafka, String name, Path folder) {
+    this.kafka = kafka;
     topic = new Topic(kafka, name);
     bookmarks = new BookmarkFolder(folder, topic);
     former = bookmarks.formerPartitions();
@@ -68,12 +70,26 @@ final class TopicReader {
           .forEach((id, start) -> of(id).tracks.values().forEach(it -> it.forgetBelow(start)));
     }
     starts = topic.offsets(ids(), OffsetSpec.earliest());
-    if (cut != null && cut.equals(cutAtLastLook)) {
-      LOG.warn(
-          "Some records wait until every partition has been read to its end. One is long, has no"
-              + " leader or has an open transaction");
+    replaceStalledScanner();
+    lastLook = cutNow();
+  }
+
+  private void replaceStalledScanner() {
+    Cut before = lastLook;
+    if (before == null || before.ends().state() != Future.State.SUCCESS) {
+      return;
     }
-    cutAtLastLook = cut;
+    Map<TopicPartition, Long> ends = before.ends().resultNow();
+    for (Partition partition : partitions.subList(0, before.scanned().size())) {
+      long at = partition.scanned();
+      if (at == before.scanned().get(partition.id.partition()) && at != ends.getOrDefault(partition.id, at)) {
+        LOG.warn("Nothing comes from offset {} of {}, as behind an open transaction", at, partition.id);
+        scanner = Cursor.replace(scanner, () -> Cursor.consumer(kafka, Map.of()));
+        scanner.assign(ids());
+        partitions.forEach(each -> scanner.seek(each.id, each.scanned()));
+        return;
+      }
+    }
   }
 
   private void confirmTopic() {
@@ -162,9 +178,13 @@ final class TopicReader {
       }
     }
     if (cut == null && isOrdering()) {
-      List<Long> scanned = partitions.stream().map(Partition::scanned).toList();
-      cut = new Cut(scanned, topic.offsets(ids(), OffsetSpec.latest()));
+      cut = cutNow();
     }
+  }
+
+  private Cut cutNow() {
+    List<Long> scanned = partitions.stream().map(Partition::scanned).toList();
+    return new Cut(scanned, topic.offsets(ids(), OffsetSpec.latest()));
   }
 
   /** Brings records that were scanned into the partition's window. */

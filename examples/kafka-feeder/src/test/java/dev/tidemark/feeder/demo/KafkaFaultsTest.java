@@ -167,6 +167,10 @@ class KafkaFaultsTest {
       beginOn(own);
       scene.put(0, scene.neighbour, "kept", 1);
       own.restartAround(() -> Trees.copy(dir.resolve("data"), dir.resolve("copy")));
+      if (runsOn) {
+        // So that the leader's epoch goes back too.
+        own.restartAround(() -> {});
+      }
       feedOneRow();
       if (runsOn) {
         scene.signalFeeder("STOP");
@@ -309,6 +313,7 @@ class KafkaFaultsTest {
     producer.commitTransaction();
     scene.startFeeder();
     scene.awaitRows(shop, Map.of("a", 1));
+    scene.awaitBookmarked();
     scene.killFeeder();
     scene.expireBelow(0, marker + 1);
     scene.startFeeder();
