@@ -41,7 +41,11 @@ public final class ConnectionOptions {
   @Nullable Integer timeoutSeconds;
 
   TidemarkClient open() throws IOException {
-    return open(Duration.ofSeconds(10));
+    return open(callTimeout());
+  }
+
+  Duration callTimeout() {
+    return Duration.ofSeconds(timeoutSeconds == null ? 10 : timeoutSeconds);
   }
 
   TidemarkClient open(Duration defaultTimeout) throws IOException {

@@ -122,7 +122,7 @@ final class ImportCommand implements Callable<Integer> {
                 : null) {
       var job =
           new Import(
-              writer, replacement == null ? collection : replacement.draft(), batchRows, parallel);
+              writer, replacement == null ? collection : replacement.draft(), batchRows, parallel, connection.callTimeout());
       Supplier<String> stop =
           () -> {
             String saved = job.halt().describe();

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -259,6 +261,23 @@ class ImportErasureTest {
 
     assertThat(cli.fails("import", shop, rows, "--clear=title")).contains("--clear stock");
     assertThat(row("stocked")).hasToString("{\"title\":\"Oak\",\"stock\":7}");
+  }
+
+  @Test
+  void aLookUpOutlastsTheTimeoutOfOneSearch() throws IOException {
+    var met = new CompletableFuture<Void>();
+    var outage = met.thenRunAsync(() -> {}, CompletableFuture.delayedExecutor(7, TimeUnit.SECONDS));
+    Consumer<String> arrives =
+        request -> {
+          if (request.endsWith("/search")) {
+            met.complete(null);
+          }
+        };
+    try (var gateway = new Gateway(new Http(Clusters.shared().url()), arrives, (_, _) -> !met.isDone() || outage.isDone())) {
+      Cli.OFFLINE.ok("import", shop, file("id,title\nbare,Ash\n"), "--timeout=120", "--url=" + gateway.url());
+    }
+
+    assertThat(row("bare")).hasToString("{\"title\":\"Ash\"}");
   }
 
   @Test

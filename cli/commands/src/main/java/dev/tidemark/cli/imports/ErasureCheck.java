@@ -11,6 +11,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ final class ErasureCheck {
   private final RowSource source;
   private final NamedById named;
   private final int batchRows;
+  private final Duration timeout;
   private final List<Line> held = new ArrayList<>();
   private long heldBytes;
 
@@ -48,7 +50,8 @@ final class ErasureCheck {
    * @param batchRows the most lines of a stream that it may hold back
    */
   ErasureCheck(
-      TidemarkClient client, String target, RowSource source, NamedById named, int batchRows) {
+      TidemarkClient client, String target, RowSource source, NamedById named, int batchRows, Duration timeout) {
+    this.timeout = timeout;
     this.client = client;
     this.target = target;
     this.source = source;
@@ -190,11 +193,25 @@ final class ErasureCheck {
     return found;
   }
 
+  /** A search ends at its own timeout, whatever the client's is. */
+  private List<Hit> hitsOf(String collection, SearchRequest search) {
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        return client.search(collection, search).hits();
+      } catch (TidemarkException e) {
+        if (!e.code().retryable() || System.nanoTime() - start >= timeout.toNanos()) {
+          throw e;
+        }
+      }
+    }
+  }
+
   /** No filter can ask whether a text or a vector exists, so the values themselves are fetched. */
   private List<Hit> fetch(CollectionStatus collection, List<String> ids, List<String> fields) {
     var search = SearchRequest.builder().ids(ids).select(fields).limit(ids.size());
     try {
-      return client.search(collection.name(), search.minChange(collection.saved()).build()).hits();
+      return hitsOf(collection.name(), search.minChange(collection.saved()).build());
     } catch (TidemarkException e) {
       if (e.code() != ErrorCode.TOO_LARGE || ids.size() == 1) {
         throw new ImportException(

@@ -3,6 +3,7 @@ package dev.tidemark.cli.imports;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -14,12 +15,14 @@ public final class Import {
   private final TidemarkClient client;
   private final String collection;
   private final int batchRows;
+  private final Duration lookUpTimeout;
   private final NamedById named;
   private final Batches batches;
   private final UnknownIds unknownIds;
   private @Nullable ErasureCheck check;
 
-  public Import(TidemarkClient client, String collection, int batchRows, int parallel) {
+  public Import(TidemarkClient client, String collection, int batchRows, int parallel, Duration lookUpTimeout) {
+    this.lookUpTimeout = lookUpTimeout;
     this.client = client;
     this.collection = collection;
     this.batchRows = batchRows;
@@ -38,13 +41,13 @@ public final class Import {
    * only the first rows can be checked now, so the rest are as they come.
    */
   public void keepValuesOf(String existing, RowSource source, CollectionSpec spec) {
-    check = new ErasureCheck(client, existing, source, named, batchRows);
+    check = new ErasureCheck(client, existing, source, named, batchRows, lookUpTimeout);
     check.compareAhead(spec);
   }
 
   /** Other feeds may join a stream, so its rows are checked even in a collection that it made. */
   public void created(String made, RowSource source) {
-    check = new ErasureCheck(client, made, source, named, batchRows);
+    check = new ErasureCheck(client, made, source, named, batchRows, lookUpTimeout);
   }
 
   private static List<String> namesOf(List<Field> fields) {
