@@ -8,8 +8,8 @@
 
 **Fix.** A batch with upserts ends at an eighth of the usual length. An input that fits one usual batch stays one, since its user may rely on that being atomic. The file then loads whole, for 28 CPU-seconds of the node against 0.5.0's 6, in one run each on a very busy machine.
 
-We did not halve a batch once it is refused. Its client retries until the timeout, and the halves would have to wait for its key to be fenced.
+Since every plain import sends upserts, that is not enough: 9,000 short rows never fitted beside long ones, on a node that was 40% full. So `SplittingSink` cancels a batch that has lacked room for 5 s, and saves it in smaller parts.
 
-**Test.** `BatchesTest.upsertsGoInSmallerBatchesUnlessOneCanHoldThemAll`.
+**Test.** `BatchesTest.upsertsGoInSmallerBatchesUnlessOneCanHoldThemAll` and `SplittingSinkTest`.
 
-**What is left.** Upserts are weighed by the collection's largest rows, so small rows beside many huge ones still need more room than whole rows do. So do the first 4 MiB after a stream's pause.
+**What is left.** Batches of `--upsert` are not split. Beside much longer rows, they may need a smaller `--batch-rows`, as the refusal says.

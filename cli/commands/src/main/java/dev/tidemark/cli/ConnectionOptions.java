@@ -1,11 +1,13 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.client.Setback;
 import dev.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -49,8 +51,13 @@ public final class ConnectionOptions {
   }
 
   TidemarkClient open(Duration defaultTimeout) throws IOException {
+    return open(defaultTimeout, _ -> {});
+  }
+
+  TidemarkClient open(Duration defaultTimeout, Consumer<Setback> setbacks) throws IOException {
     return WayOut.fencing(
         builder()
+            .onSetback(setbacks)
             .timeout(timeoutSeconds == null ? defaultTimeout : Duration.ofSeconds(timeoutSeconds))
             .build());
   }

@@ -7,6 +7,7 @@ import dev.tidemark.cli.imports.ReadOptions;
 import dev.tidemark.cli.imports.RowSource;
 import dev.tidemark.cli.imports.Saved;
 import dev.tidemark.client.Admin;
+import dev.tidemark.client.Setback;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -114,15 +116,27 @@ final class ImportCommand implements Callable<Integer> {
     var bar =
         new ProgressBar(
             output.err(), Objects.requireNonNullElse(showProgress, Output.isTerminal()));
+    var roomRefusals = new AtomicLong();
+    Consumer<Setback> count =
+        setback -> {
+          if (setback.failure() instanceof TidemarkException e && e.code() == ErrorCode.NO_ROOM) {
+            roomRefusals.incrementAndGet();
+          }
+        };
     try (TidemarkClient control = connection.open();
-        TidemarkClient writer = connection.open(BATCH_TIMEOUT);
+        TidemarkClient writer = connection.open(BATCH_TIMEOUT, count);
         ReplacingDraft replacement =
             replace
                 ? new ReplacingDraft(writer.admin(), control.admin(), collection, publishing)
                 : null) {
       var job =
           new Import(
-              writer, replacement == null ? collection : replacement.draft(), batchRows, parallel, connection.callTimeout());
+              writer,
+              replacement == null ? collection : replacement.draft(),
+              batchRows,
+              parallel,
+              connection.callTimeout(),
+              roomRefusals::get);
       Supplier<String> stop =
           () -> {
             String saved = job.halt().describe();

@@ -82,8 +82,10 @@ final class TopicReader {
     Map<TopicPartition, Long> ends = before.ends().resultNow();
     for (Partition partition : partitions.subList(0, before.scanned().size())) {
       long at = partition.scanned();
-      if (at == before.scanned().get(partition.id.partition()) && at != ends.getOrDefault(partition.id, at)) {
-        LOG.warn("Nothing comes from offset {} of {}, as behind an open transaction", at, partition.id);
+      if (at == before.scanned().get(partition.id.partition())
+          && at != ends.getOrDefault(partition.id, at)) {
+        LOG.warn(
+            "Nothing comes from offset {} of {}, as behind an open transaction", at, partition.id);
         scanner = Cursor.replace(scanner, () -> Cursor.consumer(kafka, Map.of()));
         scanner.assign(ids());
         partitions.forEach(each -> scanner.seek(each.id, each.scanned()));

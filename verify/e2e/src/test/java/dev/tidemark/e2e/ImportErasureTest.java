@@ -273,8 +273,13 @@ class ImportErasureTest {
             met.complete(null);
           }
         };
-    try (var gateway = new Gateway(new Http(Clusters.shared().url()), arrives, (_, _) -> !met.isDone() || outage.isDone())) {
-      Cli.OFFLINE.ok("import", shop, file("id,title\nbare,Ash\n"), "--timeout=120", "--url=" + gateway.url());
+    try (var gateway =
+        new Gateway(
+            new Http(Clusters.shared().url()),
+            arrives,
+            (_, _) -> !met.isDone() || outage.isDone())) {
+      Cli.OFFLINE.ok(
+          "import", shop, file("id,title\nbare,Ash\n"), "--timeout=120", "--url=" + gateway.url());
     }
 
     assertThat(row("bare")).hasToString("{\"title\":\"Ash\"}");

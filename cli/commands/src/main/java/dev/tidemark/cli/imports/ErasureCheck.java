@@ -50,7 +50,12 @@ final class ErasureCheck {
    * @param batchRows the most lines of a stream that it may hold back
    */
   ErasureCheck(
-      TidemarkClient client, String target, RowSource source, NamedById named, int batchRows, Duration timeout) {
+      TidemarkClient client,
+      String target,
+      RowSource source,
+      NamedById named,
+      int batchRows,
+      Duration timeout) {
     this.timeout = timeout;
     this.client = client;
     this.target = target;

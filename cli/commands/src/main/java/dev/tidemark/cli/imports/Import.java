@@ -8,20 +8,31 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Saves a source's rows into a collection, and keeps count of what is saved. */
 public final class Import {
+  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(5);
+
   private final TidemarkClient client;
   private final String collection;
   private final int batchRows;
   private final Duration lookUpTimeout;
   private final NamedById named;
+  private final SplittingSink inParts;
   private final Batches batches;
   private final UnknownIds unknownIds;
   private @Nullable ErasureCheck check;
+  private boolean upserts;
 
-  public Import(TidemarkClient client, String collection, int batchRows, int parallel, Duration lookUpTimeout) {
+  public Import(
+      TidemarkClient client,
+      String collection,
+      int batchRows,
+      int parallel,
+      Duration lookUpTimeout,
+      LongSupplier roomRefusals) {
     this.lookUpTimeout = lookUpTimeout;
     this.client = client;
     this.collection = collection;
@@ -29,11 +40,10 @@ public final class Import {
     // A look-up may not see the batches that are under way, so their ids must be remembered.
     named = new NamedById((parallel + 3L) * batchRows);
     unknownIds = new UnknownIds(client, collection);
-    batches =
-        new Batches(
-            lines -> client.writeAsync(collection, lines, UUID.randomUUID().toString()),
-            batchRows,
-            parallel);
+    Batches.Sink whole =
+        lines -> client.writeAsync(collection, lines, UUID.randomUUID().toString());
+    inParts = new SplittingSink(whole, roomRefusals, WAIT_FOR_ROOM);
+    batches = new Batches(lines -> (upserts ? inParts : whole).write(lines), batchRows, parallel);
   }
 
   /**
@@ -73,7 +83,7 @@ public final class Import {
       Function<Field, CollectionSpec> addField) {
     batches.expect(checked.rows(), checked.bytes());
     var unnamed = new UnnamedFields(source, named);
-    boolean upserts = sendsRowsAsUpserts(source);
+    upserts = sendsRowsAsUpserts(source);
     Consumer<Line> save =
         line -> {
           if (source.patches()) {
@@ -97,7 +107,8 @@ public final class Import {
     } finally {
       flush.run();
     }
-    batches.requireKept(client.admin().buildRules(collection).spec()::hasLost);
+    CollectionSpec now = client.admin().buildRules(collection).spec();
+    batches.requireKept(last -> inParts.changesOf(last).stream().anyMatch(now::hasLost));
   }
 
   /** No other feed writes to the draft of --replace, and its publish carries their writes over. */
@@ -110,7 +121,6 @@ public final class Import {
    * look-up shows that an id's last line would keep a value of its earlier ones.
    */
   private void check(RowSource source, Line line, Consumer<Line> onward) {
-    boolean upserts = sendsRowsAsUpserts(source);
     if (check != null && (source.isStream() || (upserts && named.hasForgotten()))) {
       check.add(line, onward);
       return;

@@ -146,7 +146,10 @@ final class Scene implements AutoCloseable {
     Path file = bookmark();
     long saved = client.admin().status(shop).sources().getOrDefault(source(), 0L);
     String position = "/collections/" + shop + "/position";
-    patiently().until(() -> Files.exists(file) && Json.REPLIES.readTree(file).at(position).asLong(0) == saved);
+    patiently()
+        .until(
+            () ->
+                Files.exists(file) && Json.REPLIES.readTree(file).at(position).asLong(0) == saved);
   }
 
   String log() throws IOException {
