@@ -83,7 +83,7 @@ final class DrainCommand extends ClientCommand {
         status.safeToStop()
             ? node + " can stop without a failed search, but is not empty yet"
             : node
-                + " is not safe to stop: it holds the only in-sync copy of some shard, or the others are still warming up, or are too busy to take its searches";
+                + " is not safe to stop: it holds the only in-sync copy of some shard or room that an on-demand collection needs to wake, or the others are still warming up, or are too busy to take its searches";
     return status.draining()
         ? safety + ". The drain goes on. If it is stuck, the other nodes are too few or too full"
         : safety;

@@ -209,7 +209,7 @@ final class Client extends Peer {
                 described.remove(spec.name());
                 if (why.code() == ErrorCode.CONFLICT) {
                   rebuildIfRedefined(write, spec, rows, why);
-                } else if (why.code() == ErrorCode.NO_ROOM
+                } else if ((why.code() == ErrorCode.NO_ROOM || why.code() == ErrorCode.OVER_QUOTA)
                     && !found
                     && findsRows(spec.name(), rows)) {
                   submit(write, rules, rows, true);

@@ -8,6 +8,7 @@ import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.jobs.Jobs;
+import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -82,7 +83,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
               + runtime.name()
               + " faster than they can be stored; send fewer, or add workers or memory");
     }
-    if (!runtime.gate().admit(call.write().key(), entry, onlyDeletes)) {
+    if (!runtime.gate().admit(call.write().key(), entry, Intake.of(call))) {
       throw sealInstead();
     }
     record(runtime, call, entry);

@@ -201,6 +201,7 @@ final class Lifecycle {
 
   void drain(NodeState node, boolean draining) {
     planner.record(new CatalogRecord.NodeSet(new Registration(node.info(), draining, 0)));
+    ledgers.wakeRoom().plan();
   }
 
   void forget(NodeState node) {

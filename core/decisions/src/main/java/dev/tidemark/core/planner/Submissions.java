@@ -73,6 +73,8 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
       runtime
           .compaction()
           .sealed(call.change().objects().stream().mapToLong(StoredObject::length).sum());
+    } else if (call.change() instanceof Change.Fold merge) {
+      runtime.jobs().backlog().admit(merge, runtime.writes());
     } else if (OpaqueCompaction.sealAmendedBy(state, call.change()).isPresent()) {
       List<Content> outputs = ((Change.Compact) call.change()).outputs();
       if (state.draft() == null && !outputs.isEmpty()) {

@@ -27,9 +27,10 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
- * Gives a second attempt to deletes with revisions that a full node has refused. Such a delete
- * stays in memory even if it finds no row, and the catalog knows no ids, so it keeps them all out
- * of the room that empties a node. Those that do find their rows may use it ({@code MemoryTest}).
+ * Gives a second attempt to deletes with revisions that a full node or a quota has refused. Such a
+ * delete stays in memory even if it finds no row, and the catalog knows no ids, so it keeps them
+ * all out of the room that empties a node. Those that do find their rows may use it ({@code
+ * MemoryTest}).
  */
 record RevisedDeletes(HttpService service) {
   private record Line(
@@ -61,7 +62,7 @@ record RevisedDeletes(HttpService service) {
         .exceptionallyCompose(
             failure ->
                 Failures.unwrap(failure) instanceof TidemarkException why
-                        && why.code() == ErrorCode.NO_ROOM
+                        && (why.code() == ErrorCode.NO_ROOM || why.code() == ErrorCode.OVER_QUOTA)
                     ? CompletableFuture.supplyAsync(
                         () -> again(collection, lines, arrival, why), Thread::startVirtualThread)
                     : CompletableFuture.failedFuture(failure));

@@ -112,7 +112,13 @@ public final class Checkpoints {
       CatalogRecord.OfCollection record) {
     Waiting.Seal edition = rows.asEditionOf(runtime.state().spec());
     runtime.gate().quota().admitEdition(edition);
-    runtime.writes().admitEdition(edition);
+    runtime
+        .writes()
+        .admitEdition(
+            rows,
+            record instanceof CatalogRecord.Published published
+                ? runtimes.get(published.draft()).replicas()
+                : null);
     long change = Math.max(above, runtime.state().counters().change()) + 1;
     long expiresAt =
         planner.catalog().uploadEpoch()

@@ -64,7 +64,7 @@ final class Rollbacks {
       throw wouldStrand("they were built for other shards");
     }
     if (runtimes.find(name).isEmpty()) {
-      collection.writes().admitEdition(rows.asEditionOf(state.spec()));
+      collection.writes().admitEdition(rows, null);
       ReplicaSet replicas = collection.replicas();
       boolean served = replicas.isCoveredBy(replicas.inSync());
       if (served && !keeps && rows.storedBeyond(state.current()).isEmpty()) {

@@ -3,21 +3,65 @@ package dev.tidemark.core.planner.jobs;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Segments;
 import dev.tidemark.core.planner.memory.Reservations;
+import dev.tidemark.core.planner.memory.WriteAdmission;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Chooses seals that still wait to be served, to be merged into one that enters whole. Unlike
  * served segments they must stay in order, so the compaction policy has no say in it.
  */
-record BacklogMerges(ReplicaSet collection, Reservations reservations) {
+public final class BacklogMerges {
   /** A backlog of this many small seals is merged, once it has stood for {@link #AFTER_MS}. */
   private static final int BACKLOG = 64;
 
   private static final long AFTER_MS = 1_000;
+
+  private final ReplicaSet collection;
+  private final Reservations reservations;
+
+  /** The last seal of the last run whose merged form found no room. */
+  private long refusedThrough;
+
+  BacklogMerges(ReplicaSet collection, Reservations reservations) {
+    this.collection = collection;
+    this.reservations = reservations;
+  }
+
+  /**
+   * Lets a merge take the place of its seals only if it fits. Otherwise they load as they are.
+   *
+   * @throws TidemarkException with CONFLICT, so that its worker discards it
+   */
+  public void admit(Change.Fold merge, WriteAdmission room) {
+    var ids = Set.copyOf(merge.inputs());
+    List<Waiting.Seal> run =
+        collection.backlog().seals().stream()
+            .filter(seal -> seal.segments().stream().anyMatch(it -> ids.contains(it.id())))
+            .toList();
+    if (collection.isDraft()
+        || run.isEmpty()
+        || run.stream().anyMatch(Waiting.Seal::needsConverting)) {
+      return; // A draft has only spare room, and what needs converting cannot load as it is.
+    }
+    List<Content> inputs =
+        run.stream().flatMap(seal -> seal.segments().stream()).map(Segment::content).toList();
+    String lack = room.tryAdmitMerge(inputs, merge.outputs());
+    if (lack != null) {
+      refusedThrough = run.getLast().number();
+      throw new TidemarkException(
+          ErrorCode.CONFLICT, "these writes take less room unmerged, and " + lack);
+    }
+  }
 
   /** Says cheaply whether {@link #choose} is worth asking. */
   boolean mayHaveWork() {
@@ -44,7 +88,8 @@ record BacklogMerges(ReplicaSet collection, Reservations reservations) {
               && collection.state().next() == null
               && reservations.staged().isEmpty()
               && Objects.requireNonNull(reservations.shortage()).waitedMs() >= AFTER_MS;
-      return stuck ? firstRun(seals, buildableBytes) : List.of();
+      List<Waiting.Seal> run = stuck ? firstRun(seals, buildableBytes) : List.of();
+      return run.isEmpty() || run.getLast().number() == refusedThrough ? List.of() : run;
     }
     if (seals.size() < BACKLOG) {
       return List.of();
@@ -52,6 +97,7 @@ record BacklogMerges(ReplicaSet collection, Reservations reservations) {
     // Large seals are left out, so that what they have loaded ahead is not wasted.
     List<Waiting.Seal> small =
         seals.reversed().stream()
+            .takeWhile(seal -> seal.number() > refusedThrough)
             .takeWhile(
                 seal -> seal.chargeFor(collection.allShards()) <= rules.maxSpanningBytes() / 2)
             .toList()

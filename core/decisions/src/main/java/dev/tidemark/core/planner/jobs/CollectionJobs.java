@@ -198,6 +198,10 @@ public final class CollectionJobs {
     return compaction;
   }
 
+  public BacklogMerges backlog() {
+    return backlog;
+  }
+
   public Conversions conversions() {
     return conversions;
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Backlog;
 import dev.tidemark.core.planner.state.Invariant;
@@ -11,17 +12,22 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ColumnPatches;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.LargeRows;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -363,6 +369,81 @@ public final class Footprint {
         + TAIL_REBUILT * tail.of(placed);
   }
 
+  /** What a merge of waiting seals adds, with the rows that nodes must build from its output. */
+  Growth ofMerge(List<Content> inputs, List<Content> outputs) {
+    return new Growth.Rewrite(
+        shards -> withPatchRoom(outputs, shards) - withPatchRoom(inputs, shards),
+        shards -> largestCharge(outputs, shards));
+  }
+
+  /** What a seal of these segments adds to a copy. */
+  long withPatchRoom(List<Content> contents, ShardSet placed) {
+    return charge(contents, inNewestSpec(placed)) + patchRoom(contents, placed);
+  }
+
+  /** The charge of the largest of them that the copy loads. */
+  long largestCharge(List<Content> contents, ShardSet placed) {
+    ShardSet shards = inNewestSpec(placed);
+    long largest = 0;
+    for (Content content : contents) {
+      largest = Math.max(largest, content.shards().intersects(shards) ? content.charge() : 0);
+    }
+    return largest;
+  }
+
+  /**
+   * What a publish or rollback to these rows comes to. Without the rows that their patches give, a
+   * rollback was saved and could never be opened ({@code RoomCheckTest}).
+   *
+   * @param draft one whose copies have built those rows, which then need not be estimated
+   */
+  Growth ofEdition(SavedRows rows, @Nullable ReplicaSet draft) {
+    CollectionState state = collection.state();
+    Waiting.Seal edition = rows.asEditionOf(state.spec());
+    long largest = largest(edition.segments(), ShardSet.all(ShardSet.MAX_SHARDS));
+    ToLongFunction<ShardSet> patched =
+        placed -> {
+          ShardSet shards = placed.scaled(state.spec().shards(), rows.spec().shards());
+          // A wake has only the estimate to go by.
+          return draft == null || state.spec().onDemand()
+              ? patchedIn(rows, shards)
+              : builtFor(draft, shards).orElseGet(() -> patchedIn(rows, shards));
+        };
+    return new Growth.Edition(
+        shards -> edition.chargeFor(shards) + PATCHED_COPIES * patched.applyAsLong(shards),
+        shards -> {
+          var both = new HashSet<>(edition.objectsFor(shards));
+          state.current().piecesOf(shards).forEach(it -> both.addAll(it.content().objects()));
+          return both.stream().mapToLong(StoredObject::charge).sum() + patched.applyAsLong(shards);
+        },
+        _ -> largest);
+  }
+
+  /** What copies in sync have built from the patches of some shards, if they have all of those. */
+  static OptionalLong builtFor(ReplicaSet collection, ShardSet shards) {
+    long bytes = 0;
+    ShardSet left = shards;
+    for (Copy copy : collection.inSync()) {
+      ReplicaState replica = collection.of(copy);
+      bytes +=
+          patched(replica)
+              * left.intersection(copy.shards()).size()
+              / Math.max(1, replica.activeShards().size());
+      left = left.minus(copy.shards());
+    }
+    return left.isEmpty() ? OptionalLong.of(bytes) : OptionalLong.empty();
+  }
+
+  /** About what a node builds from the patches among these rows, as if they were written now. */
+  private static long patchedIn(SavedRows rows, ShardSet shards) {
+    List<Content> contents = rows.pieces().stream().map(Piece::content).toList();
+    PatchedSizes.Sum patches = PatchedSizes.sum(contents, shards);
+    return patchedRows(
+            patches.count(), weigh(rows.pieces(), shards), Weight.NONE, rows.spec().indexes())
+        + patches.addedBytes()
+        + ColumnPatches.charge(patches.layerBytes(), contents.size());
+  }
+
   /** The room to keep for a seal's patches. */
   long patchRoom(List<Content> contents, ShardSet placed) {
     return patchRoom(contents, placed, collection.state().newestSpec().indexes());
@@ -370,19 +451,15 @@ public final class Footprint {
 
   private long patchRoom(
       List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
-    return PATCHED_COPIES * patchEstimate(contents, placed, wanted) + layerRoom(contents, placed);
-  }
-
-  /** Column patches need room for their layers, and as much again while those are merged. */
-  private long layerRoom(List<Content> contents, ShardSet placed) {
-    long bytes = 0;
-    for (Content content : contents) {
-      Content.Patches patches = content.patches();
-      if (patches != null && content.shards().intersects(inNewestSpec(placed))) {
-        bytes += patches.layerBytes();
-      }
-    }
-    return ColumnPatches.charge(2 * bytes, collection.state().newest().all().segments());
+    PatchedSizes.Sum patches = PatchedSizes.sum(contents, inNewestSpec(placed));
+    // A node builds a row for each patch of text or a vector. Its reports correct this estimate.
+    long rows =
+        Math.max(patchedRows(patches.count(), placed, wanted), patchedInTail(patches.count()));
+    // Column patches need room for their layers, and as much again while those are merged.
+    long layers =
+        ColumnPatches.charge(
+            2 * patches.layerBytes(), collection.state().newest().all().segments());
+    return PATCHED_COPIES * (rows + patches.addedBytes()) + layers;
   }
 
   /** The room to keep for all of a copy's patches, beside the bytes that it has built of them. */
@@ -435,23 +512,6 @@ public final class Footprint {
   }
 
   /**
-   * About what a copy's node will build from a seal's patches of text and vectors: a row for each,
-   * with what the patch adds. Its reports correct that.
-   */
-  private long patchEstimate(
-      List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
-    double patches = 0;
-    double added = 0;
-    for (Content content : contents) {
-      double its = patchesIn(content, placed);
-      patches += its;
-      added +=
-          its == 0 ? 0 : PatchedSizes.addedBy(content) * (its / PatchedSizes.patchesIn(content));
-    }
-    return Math.max(patchedRows(patches, placed, wanted), patchedInTail(patches)) + (long) added;
-  }
-
-  /**
    * The segments with patches that are not in service yet. Without them, each of several patches
    * was given the same room ({@code PatchRoomTest}).
    */
@@ -469,16 +529,6 @@ public final class Footprint {
     return contents;
   }
 
-  private double patchesIn(Content content, ShardSet placed) {
-    int patches = PatchedSizes.patchesIn(content);
-    if (patches == 0) {
-      return 0;
-    }
-    return (double) patches
-        * content.shards().intersection(inNewestSpec(placed)).size()
-        / content.shards().size();
-  }
-
   /** The same shards once every saved publish has been served. */
   ShardSet inNewestSpec(ShardSet placed) {
     CollectionState state = collection.state();
@@ -494,10 +544,13 @@ public final class Footprint {
     if (count == 0) {
       return 0;
     }
-    Weight weight = ofNewest(placed);
     List<Piece> behindNext =
         collection.backlog().seals().stream().flatMap(seal -> seal.pieces().stream()).toList();
-    Weight waiting = weigh(behindNext, inNewestSpec(placed));
+    return patchedRows(count, ofNewest(placed), weigh(behindNext, inNewestSpec(placed)), wanted);
+  }
+
+  private static long patchedRows(
+      double count, Weight weight, Weight waiting, Map<String, IndexSettings> wanted) {
     double left = count;
     double bytes = 0;
     for (LargeRows band :

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.ShardLines;
 import java.util.List;
 
 /** What a seal may leave in memory for good, which says how full its nodes may be. */
@@ -12,6 +13,8 @@ public enum Intake {
    * filled the room of the deletes that would have emptied the node ({@code MemoryTest}).
    */
   TOMBSTONES,
+  /** Deletes that find their rows, and may leave a revision in the place of each. */
+  REVISED_DELETES,
   /** Deletes that leave nothing behind but what their rows had. */
   DELETES;
 
@@ -23,11 +26,33 @@ public enum Intake {
     if (!contents.stream().allMatch(Intake::hasOnlyDeletes)) {
       return ROWS;
     }
-    boolean free =
-        !writes.isEmpty() && writes.stream().allMatch(it -> it.byFilter() || it.findsRows());
-    return free || contents.stream().allMatch(content -> content.editCount() == 0)
-        ? DELETES
+    return ofDeletes(contents.stream().anyMatch(content -> content.editCount() > 0), writes);
+  }
+
+  /** The same for a small write. */
+  public static Intake of(Call.Append append) {
+    boolean edits = false;
+    for (ShardLines lines : append.lines()) {
+      if (lines.deletes() < lines.rows()) {
+        return ROWS;
+      }
+      edits |= lines.edits() > 0;
+    }
+    return ofDeletes(edits, List.of(append.write()));
+  }
+
+  private static Intake ofDeletes(boolean edits, List<Call.Write> writes) {
+    if (!edits || (!writes.isEmpty() && writes.stream().allMatch(Call.Write::byFilter))) {
+      return DELETES;
+    }
+    return !writes.isEmpty() && writes.stream().allMatch(it -> it.byFilter() || it.findsRows())
+        ? REVISED_DELETES
         : TOMBSTONES;
+  }
+
+  /** Whether it may add to its collection for good, and so counts against a quota. */
+  public boolean mayStay() {
+    return this == ROWS || this == TOMBSTONES;
   }
 
   static boolean hasOnlyDeletes(Content content) {

@@ -131,8 +131,35 @@ public final class Ledger {
     return switch (intake) {
       case ROWS -> room(Line.ROWS, newSegment);
       case TOMBSTONES -> line(Line.TOMBSTONES, newSegment) - ahead;
-      case DELETES -> (overfull ? overfullLine() : line(lineToLoad(true), newSegment)) - ahead;
+      case REVISED_DELETES, DELETES ->
+          besideWakeRoom((overfull ? overfullLine() : line(lineToLoad(true), newSegment)) - ahead);
     };
+  }
+
+  /**
+   * Deletes of absent ids filled the room that a sleeper needed, and as none was refused, none was
+   * compacted away. They keep half a step in any case, or a node that has lost capacity could not
+   * be emptied ({@code WakeRoomTest}).
+   */
+  private long besideWakeRoom(long room) {
+    if (wakeRoom == 0 || inDebt) {
+      return room;
+    }
+    long beside = room - wakeRoom;
+    return beside >= step() / 2 ? beside : Math.clamp(step() / 2 - deletes(), beside, room);
+  }
+
+  /** About what deletes take here. It reads every segment of the node. */
+  private long deletes() {
+    return node.replicas().stream().mapToLong(Footprint::deletes).sum();
+  }
+
+  /**
+   * A node that is down stops no write, unless that would take its room for sleepers. A feed
+   * otherwise filled that room for good during a restart ({@code WakeRoomTest}).
+   */
+  boolean mayRefuse(Intake intake) {
+    return WriteAdmission.counts(node) || (wakeRoom > 0 && intake.mayStay() && !node.isDraining());
   }
 
   /**
@@ -152,10 +179,9 @@ public final class Ledger {
   /**
    * Where deletes stop once a smaller budget has left rows past their last line. As on any full
    * node they get half of what the rows leave, and compactions the other half ({@code MemoryTest}).
-   * It reads every segment of the node.
    */
   private long overfullLine() {
-    long rows = staying() - node.replicas().stream().mapToLong(Footprint::deletes).sum();
+    long rows = staying() - deletes();
     return Math.max(line(Line.USUAL_SLOT, 0), rows + (capacity() - rows) / 2);
   }
 
@@ -280,9 +306,11 @@ public final class Ledger {
 
   /**
    * What tail entries may still take: room below the headroom that nothing has to give up first.
+   * Only an on-demand copy's may take the room for sleepers.
    */
-  public long roomForTails() {
-    return Math.min(spare(), free()) - step();
+  long roomForTails(ReplicaState replica) {
+    long room = Math.min(spare(), free());
+    return (onDemand.contains(replica) ? room : Math.min(room, room(Line.ROWS, 0))) - step();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.model.Content;
 import dev.tidemark.model.LargeRows;
+import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,35 @@ final class PatchedSizes {
   /** How many times their lines' length the values of patches may take, if nobody has measured. */
   private static final int UNMEASURED_GROWTH = 4;
 
+  /**
+   * The patches that some segments have for some shards.
+   *
+   * @param count of those that each give a row
+   * @param addedBytes what they add to the rows that they meet
+   * @param layerBytes what the column patches take
+   */
+  record Sum(double count, long addedBytes, long layerBytes) {}
+
   private PatchedSizes() {}
+
+  static Sum sum(List<Content> contents, ShardSet shards) {
+    double count = 0;
+    double added = 0;
+    long layers = 0;
+    for (Content content : contents) {
+      if (patchesIn(content) > 0) {
+        double part =
+            (double) content.shards().intersection(shards).size() / content.shards().size();
+        count += part * patchesIn(content);
+        added += part * addedBy(content);
+      }
+      Content.Patches patches = content.patches();
+      if (patches != null && content.shards().intersects(shards)) {
+        layers += patches.layerBytes();
+      }
+    }
+    return new Sum(count, (long) added, layers);
+  }
 
   /**
    * How many rows its nodes may have to build. A whole row with a revision needs none, and nor does

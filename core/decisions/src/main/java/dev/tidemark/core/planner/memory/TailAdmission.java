@@ -10,6 +10,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntry;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +37,17 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
         return Optional.empty();
       }
     }
+    return Optional.of(asSegment(entry, shards -> footprint.tail().added(entry, shards)));
+  }
+
+  /** An entry as a segment that has some charge for its shards. */
+  public static Content asSegment(TailEntry entry, ToLongFunction<ShardSet> charge) {
     ShardSet shards = ShardSet.EMPTY;
     for (ShardLines lines : entry.lines()) {
       shards = shards.union(ShardSet.of(lines.shard()));
     }
-    var object =
-        new StoredObject("", 0, entry.heapBytes(), 0, null, footprint.tail().added(entry, shards));
-    return Optional.of(new Content(shards, entry.rows(), 0, object, List.of()));
+    var object = new StoredObject("", 0, entry.heapBytes(), 0, null, charge.applyAsLong(shards));
+    return new Content(shards, entry.rows(), 0, object, List.of());
   }
 
   /**
@@ -89,7 +94,7 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
       long charge = footprint.tail().added(entry, shards);
       if (charge > 0
           && WriteAdmission.counts(replica.node())
-          && charge > ledgers.of(replica.node()).roomForTails()) {
+          && charge > ledgers.of(replica.node()).roomForTails(replica)) {
         return false;
       }
     }

@@ -129,7 +129,7 @@ public final class WakeRoom {
 
   /** Whether a collection of this size could wake beside all that is kept. It changes nothing. */
   public boolean allows(Need need, Intake intake) {
-    if (intake == Intake.DELETES || isCovered(need)) {
+    if (isCovered(need)) {
       return true;
     }
     List<Ledger> nodes = nodesFor(need.spec());
@@ -140,12 +140,29 @@ public final class WakeRoom {
 
   /** Whether it could wake at all, on the nodes that are up or may be back soon. */
   public boolean hasRoomForOneCopy(Need need) {
-    List<Ledger> nodes =
-        planner.nodes().stream()
-            .filter(node -> (node.isLive() || counts(node)) && node.info().canServe(need.spec()))
-            .map(ledgers)
-            .toList();
-    return !need.promise(1, nodes, node -> node.roomToWake(need.largestSegment())).isEmpty();
+    return hasRoomFor(1, need, _ -> 0);
+  }
+
+  /** Whether a collection that grows so could wake afterwards, or cannot now either. */
+  boolean keepsLastCopy(Need before, Need after) {
+    return hasRoomForOneCopy(after) || !hasRoomForOneCopy(before);
+  }
+
+  /** A wake lacks room. The nodes where deletes have taken some of it are to compact them away. */
+  public void reclaim() {
+    keeping.stream()
+        .filter(node -> node.room(Ledger.Line.ROWS, 0) < 0)
+        .forEach(Ledger::refusedDeletes);
+  }
+
+  /** Whether so many copies could wake, once each node has {@code freed} some of what it keeps. */
+  public boolean hasRoomFor(int copies, Need need, ToLongFunction<Ledger> freed) {
+    List<Ledger> nodes = upOrSoonBack(need.spec());
+    return !need.promise(
+            Math.min(copies, nodes.size()),
+            nodes,
+            node -> node.roomToWake(need.largestSegment()) + freed.applyAsLong(node))
+        .isEmpty();
   }
 
   /** Takes in an on-demand collection's size, and keeps the room for it as far as there is any. */
@@ -194,7 +211,8 @@ public final class WakeRoom {
     var before = new LinkedHashMap<Ledger, Long>();
     keeping.forEach(node -> before.put(node, node.wakeRoom()));
     planAt = planner.now() + PLAN_MS;
-    if (leftToWriters().noneMatch(left -> planBy(need -> reserve(need, 0, left)))
+    if (leftToWriters()
+            .noneMatch(left -> planBy(need -> reserve(need, nodesFor(need.spec()), 0, left)))
         && !planBy(this::reserveWhatThereIs)) {
       before.forEach(this::raise);
     }
@@ -274,23 +292,36 @@ public final class WakeRoom {
   /**
    * Deletes on both sides may have taken a full collection a little past its room, and capacity may
    * have shrunk. A new planner would otherwise give all of that room away ({@code SleepTest}).
+   *
+   * <p>A draining node keeps what the others have no room for, which holds its drain up. It was
+   * otherwise called safe to stop, and took a sleeper's room with it ({@code WakeRoomTest}).
    */
   private boolean reserveWhatThereIs(Need need) {
+    List<Ledger> staying = nodesFor(need.spec());
+    List<Ledger> withDraining = upOrSoonBack(need.spec());
     for (int fewer = 0; fewer < need.spec().copies(); fewer++) {
-      if (reserve(need, fewer, _ -> 0)
-          || reserve(need, fewer, node -> -STEPS_OF_DELETES * node.step())) {
+      if (reserveTightly(need, staying, fewer)) {
         return fewer == 0;
+      } else if (withDraining.size() > staying.size()
+          && reserveTightly(need, withDraining, fewer)) {
+        break;
       }
     }
     return false;
   }
 
+  private boolean reserveTightly(Need need, List<Ledger> nodes, int fewer) {
+    // Room that deletes would have to give back first is no reason to let a node go.
+    int steps = nodes.size() < upOrSoonBack(need.spec()).size() ? 1 : STEPS_OF_DELETES;
+    return reserve(need, nodes, fewer, _ -> 0)
+        || reserve(need, nodes, fewer, node -> -steps * node.step());
+  }
+
   /** Keeps room for all but {@code fewer} copies, as if each node held so much more for writers. */
-  private boolean reserve(Need need, int fewer, ToLongFunction<Ledger> toWriters) {
+  private boolean reserve(
+      Need need, List<Ledger> among, int fewer, ToLongFunction<Ledger> toWriters) {
     List<Ledger> nodes =
-        nodesFor(need.spec()).stream()
-            .sorted(Comparator.comparingLong(node -> -node.roomToWake(0)))
-            .toList();
+        among.stream().sorted(Comparator.comparingLong(node -> -node.roomToWake(0))).toList();
     List<Copy> copies =
         need.promise(
             Math.max(0, need.copiesOn(nodes) - fewer),
@@ -318,6 +349,13 @@ public final class WakeRoom {
         planner.nodes().stream().filter(node -> node.info().canServe(spec)).toList();
     List<NodeState> staying = able.stream().filter(this::counts).toList();
     return (staying.isEmpty() ? able : staying).stream().map(ledgers).toList();
+  }
+
+  private List<Ledger> upOrSoonBack(CollectionSpec spec) {
+    return planner.nodes().stream()
+        .filter(node -> (node.isLive() || counts(node)) && node.info().canServe(spec))
+        .map(ledgers)
+        .toList();
   }
 
   private boolean counts(NodeState node) {

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -13,17 +14,13 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +34,6 @@ public final class WriteAdmission {
   /** Stands for the keys of a publish or rollback, since no write has an empty one. */
   private static final List<String> SWITCH = List.of("");
 
-  private static final String CANNOT_WAKE =
-      "with these rows the collection could not wake beside those that stay in memory";
-
   /** A write or a switch that found no room. */
   private record Refused(List<String> keys, Demand demand, Intake intake, long until) {}
 
@@ -47,6 +41,7 @@ public final class WriteAdmission {
   private final Footprint footprint;
   private final UnbuiltPatches unbuilt;
   private final Ledgers ledgers;
+  private final RoomCheck room;
   private final Deque<Refused> refused = new ArrayDeque<>(0);
 
   public WriteAdmission(ReplicaSet collection, Reservations reservations, Ledgers ledgers) {
@@ -54,6 +49,7 @@ public final class WriteAdmission {
     this.footprint = reservations.footprint();
     this.unbuilt = reservations.unbuiltPatches();
     this.ledgers = ledgers;
+    this.room = new RoomCheck(collection, footprint, ledgers);
   }
 
   /**
@@ -64,9 +60,7 @@ public final class WriteAdmission {
    */
   public void admit(List<String> keys, List<Content> contents, Intake intake) {
     requireRoom(keys, contents, intake);
-    if (isOnDemand()) {
-      ledgers.wakeRoom().keep(needWith(contents));
-    }
+    room.keepWakeRoom(growthBy(contents, intake));
     if (!refused.isEmpty()) {
       // This may be one of them under a new key, which would then weigh twice (sim HeatTest).
       long saved = charge(demandOf(contents));
@@ -105,12 +99,13 @@ public final class WriteAdmission {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE, collection.name() + " is still being placed on nodes");
     }
-    String lack = lack(contents, intake, (ledger, bytes) -> ledger.refused(bytes, intake));
-    if (lack != null) {
+    List<RoomCheck.Lack> lacks = room.lacks(growthBy(contents, intake));
+    if (!lacks.isEmpty()) {
+      onNodes(lacks).forEach(lack -> lack.ledger().refused(lack.bytes(), intake));
       remember(keys, demandOf(contents), intake);
       throw new TidemarkException(
           ErrorCode.NO_ROOM,
-          lack
+          lacks.getLast().describe()
               + "; compactions and moves are making what room they can. If this lasts, "
               + remedy(intake));
     }
@@ -128,7 +123,7 @@ public final class WriteAdmission {
         + switch (intake) {
           case ROWS -> "delete rows, or write smaller batches";
           case TOMBSTONES -> "or first delete rows that exist, in batches of their own";
-          case DELETES -> "or delete in smaller batches";
+          case REVISED_DELETES, DELETES -> "or delete in smaller batches";
         };
   }
 
@@ -147,73 +142,68 @@ public final class WriteAdmission {
 
   /** Which node would lack the room for these rows now, and how much. It changes nothing. */
   public @Nullable String lack(List<Content> contents, Intake intake) {
-    return lack(contents, intake, (_, _) -> {});
+    return describe(room.lacks(growthBy(contents, intake)));
   }
 
   /** The ledgers of all those nodes. */
   public List<Ledger> lacking(List<Content> contents, Intake intake) {
-    var full = new ArrayList<Ledger>();
-    lack(contents, intake, (ledger, _) -> full.add(ledger));
-    return full;
+    return onNodes(room.lacks(growthBy(contents, intake))).stream()
+        .map(RoomCheck.OnNode::ledger)
+        .toList();
   }
 
-  private @Nullable String lack(
-      List<Content> contents, Intake intake, ObjLongConsumer<Ledger> full) {
-    if (isOnDemand()) {
-      return ledgers.wakeRoom().allows(needWith(contents), intake) ? null : CANNOT_WAKE;
-    }
-    String lack = null;
-    KeptShards kept = KeptShards.of(collection);
-    for (ReplicaState replica : collection.replicas()) {
-      ShardSet shards = footprint.inNewestSpec(kept.on(replica));
-      long bytes = intake == Intake.ROWS ? footprint.patchRoom(contents, kept.on(replica)) : 0;
-      long largest = 0;
-      for (Content content : contents) {
-        long charge = content.shards().intersects(shards) ? content.charge() : 0;
-        bytes += charge;
-        largest = Math.max(largest, charge);
-      }
-      if (bytes == 0) {
-        continue;
-      }
-      Ledger ledger = ledgers.of(replica.node());
-      if (intake != Intake.ROWS && ledger.isInDebt() && replica.share().owed() > 0) {
-        bytes += waitingDeletes(contents, shards);
-      }
-      long missing = bytes - ledger.roomFor(intake, largest);
-      if (missing > 0 && counts(replica.node())) {
-        full.accept(ledger, bytes);
-        lack = "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
-        if (ledger.wakeRoom() > 0) {
-          lack +=
-              ", beside the %d that it keeps for on-demand collections to wake in"
-                  .formatted(ledger.wakeRoom());
-        }
-      }
-    }
-    return lack;
+  private static @Nullable String describe(List<RoomCheck.Lack> lacks) {
+    return lacks.isEmpty() ? null : lacks.getLast().describe();
+  }
+
+  private static List<RoomCheck.OnNode> onNodes(List<RoomCheck.Lack> lacks) {
+    return lacks.stream()
+        .filter(RoomCheck.OnNode.class::isInstance)
+        .map(RoomCheck.OnNode.class::cast)
+        .toList();
+  }
+
+  private Growth growthBy(List<Content> contents, Intake intake) {
+    boolean rows = intake == Intake.ROWS;
+    return new Growth.Write(
+        intake,
+        shards ->
+            rows
+                ? footprint.withPatchRoom(contents, shards)
+                : Footprint.charge(contents, footprint.inNewestSpec(shards)),
+        shards -> footprint.largestCharge(contents, shards),
+        shards -> rows ? 0 : waitingDeletes(contents, footprint.inNewestSpec(shards)));
   }
 
   private boolean isOnDemand() {
     return collection.state().spec().onDemand();
   }
 
-  private Need needWith(List<Content> contents) {
-    return footprint
-        .toWake()
-        .plus(
-            shards ->
-                Footprint.charge(contents, footprint.inNewestSpec(shards))
-                    + footprint.patchRoom(contents, shards),
-            contents.stream().mapToLong(Content::charge).max().orElse(0));
+  /** Says why a record does not fit, or else keeps the room to wake after it. */
+  private @Nullable String tryAdmit(Growth growth) {
+    String lack = describe(room.lacks(growth));
+    if (lack == null) {
+      room.keepWakeRoom(growth);
+    }
+    return lack;
+  }
+
+  /**
+   * Says why the output of a merge of waiting seals does not fit, or null if it does. A merge keeps
+   * a row with its patches as text, which made vectors ten times their size, and saved writes could
+   * then never load ({@code RoomCheckTest}).
+   */
+  public @Nullable String tryAdmitMerge(List<Content> inputs, List<Content> outputs) {
+    return tryAdmit(footprint.ofMerge(inputs, outputs));
   }
 
   /** Keeps the room to wake with one more tail entry, if it needs any. False if there is none. */
   public boolean keepsWakeRoomFor(TailEntry entry) {
     return !isOnDemand()
-        || keepsWakeRoom(
-            footprint.toWake().plus(shards -> footprint.tail().added(entry, shards), 0),
-            Intake.ROWS);
+        || tryAdmit(
+                new Growth.Write(
+                    Intake.ROWS, shards -> footprint.tail().added(entry, shards), _ -> 0, _ -> 0))
+            == null;
   }
 
   /**
@@ -229,10 +219,12 @@ public final class WriteAdmission {
     Need after =
         before.plus(
             shards -> footprint.growth(replacement, shards), footprint.largestWith(replacement));
-    WakeRoom room = ledgers.wakeRoom();
-    return keepsWakeRoom(after, Intake.TOMBSTONES)
-        || (isOwnSplit(replacement)
-            && (room.hasRoomForOneCopy(after) || !room.hasRoomForOneCopy(before)));
+    WakeRoom wakeRoom = ledgers.wakeRoom();
+    if (wakeRoom.allows(after, Intake.TOMBSTONES)) {
+      wakeRoom.keep(after);
+      return true;
+    }
+    return isOwnSplit(replacement) && wakeRoom.keepsLastCopy(before, after);
   }
 
   private boolean isOwnSplit(Waiting change) {
@@ -257,14 +249,6 @@ public final class WriteAdmission {
         > (replacement instanceof Waiting.Swap ? 0 : footprint.storedPatchRoom(all));
   }
 
-  private boolean keepsWakeRoom(Need need, Intake intake) {
-    boolean allowed = ledgers.wakeRoom().allows(need, intake);
-    if (allowed) {
-      ledgers.wakeRoom().keep(need);
-    }
-    return allowed;
-  }
-
   /**
    * About what the deletes take that wait behind a seal without room. They can load only with it,
    * so they count against more of their kind and against nothing else. Once merged with rows they
@@ -280,7 +264,7 @@ public final class WriteAdmission {
         .sum();
   }
 
-  /** A node that is down stops no write. One that a new planner has yet to hear from may be up. */
+  /** Whether a node is up. One that a new planner has yet to hear from may be. */
   static boolean counts(NodeState node) {
     return node.isLive() || node.presence() == NodeState.Presence.UNHEARD;
   }
@@ -320,17 +304,14 @@ public final class WriteAdmission {
     if (unbuilt.bytesPerShard() > 0) {
       return;
     }
-    KeptShards kept = KeptShards.of(collection);
-    for (ReplicaState replica : collection.replicas()) {
-      long more = footprint.morePatchRoom(wanted, kept.on(replica));
-      long missing = more - ledgers.of(replica.node()).room(Ledger.Line.ROWS, 0);
-      if (more > 0 && missing > 0 && counts(replica.node())) {
-        throw new TidemarkException(
-            ErrorCode.NO_ROOM,
-            ("node %s may lack %d bytes to index the newest writes by these settings; try again"
-                    + " once they are served and stored. If this lasts, pause the patches")
-                .formatted(replica.node().id(), missing));
-      }
+    String lack =
+        tryAdmit(new Growth.Rewrite(shards -> footprint.morePatchRoom(wanted, shards), _ -> 0));
+    if (lack != null) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          ("the nodes may lack room to index the newest writes by these settings (%s); try again"
+                  + " once they are served and stored. If this lasts, pause the patches")
+              .formatted(lack));
     }
   }
 
@@ -365,66 +346,32 @@ public final class WriteAdmission {
   }
 
   /**
-   * Checks that a publish or rollback can be loaded beside current, and fits once that has gone. A
-   * node that is down counts too, since a switch that it cannot load would block on its return.
+   * Checks that a publish or rollback can be loaded beside current, and fits once that has gone. An
+   * on-demand collection need only be able to wake with it.
    *
+   * @param draft the draft that has these rows, if one does
    * @throws TidemarkException with NO_ROOM otherwise
    */
-  public void admitEdition(Waiting.Seal edition) {
+  public void admitEdition(SavedRows rows, @Nullable ReplicaSet draft) {
     refused.removeIf(each -> each.keys().equals(SWITCH));
-    if (isOnDemand()) {
-      requireWakeRoom(edition);
+    Growth growth = footprint.ofEdition(rows, draft);
+    List<RoomCheck.Lack> lacks = room.lacks(growth);
+    if (lacks.isEmpty()) {
+      room.keepWakeRoom(growth);
       return;
     }
-    String lack = null;
     long bytesPerShard = 0;
-    KeptShards kept = KeptShards.of(collection);
-    for (ReplicaState replica : collection.replicas()) {
-      Ledger ledger = ledgers.of(replica.node());
-      ShardSet shards = kept.on(replica);
-      var both = new HashSet<>(edition.objectsFor(shards));
-      collection
-          .state()
-          .current()
-          .piecesOf(shards)
-          .forEach(piece -> both.addAll(piece.content().objects()));
-      long own = footprint.saved(shards);
-      long largest = Footprint.largest(edition.segments(), ShardSet.all(ShardSet.MAX_SHARDS));
-      long growth = edition.chargeFor(shards) - own;
-      long beside = both.stream().mapToLong(StoredObject::charge).sum() - own;
-      long missing =
-          Math.max(
-              growth <= 0 ? 0 : growth - ledger.room(Ledger.Line.ROWS, largest),
-              beside - ledger.room(Ledger.Line.BUDGET, 0));
-      if (missing > 0 && !shards.isEmpty()) {
-        ledger.refused();
-        bytesPerShard = Math.max(bytesPerShard, Math.ceilDiv(beside, shards.size()));
-        lack = "node %s lacks %d bytes".formatted(replica.node().id(), missing);
-      }
+    for (RoomCheck.OnNode lack : onNodes(lacks)) {
+      lack.ledger().refused();
+      bytesPerShard = Math.max(bytesPerShard, Math.ceilDiv(lack.bytes(), lack.shards().size()));
     }
-    if (lack != null) {
+    if (bytesPerShard > 0) {
       remember(SWITCH, new Demand(List.of(), bytesPerShard), Intake.ROWS);
-      throw new TidemarkException(
-          ErrorCode.NO_ROOM,
-          lack
-              + " to load these rows beside the ones that they replace; compactions and moves are"
-              + " making what room they can. If this lasts, add a node, or give it a larger budget");
     }
-  }
-
-  /**
-   * One that cannot be loaded beside current puts its collection to sleep, and is served from
-   * there.
-   */
-  private void requireWakeRoom(Waiting.Seal edition) {
-    var need =
-        new Need(
-            collection.state().spec(),
-            edition::chargeFor,
-            Footprint.largest(edition.segments(), ShardSet.all(ShardSet.MAX_SHARDS)));
-    if (need.whole() > footprint.toWake().whole() && !keepsWakeRoom(need, Intake.ROWS)) {
-      throw new TidemarkException(
-          ErrorCode.NO_ROOM, CANNOT_WAKE + "; add a node, or give the nodes a larger budget");
-    }
+    throw new TidemarkException(
+        ErrorCode.NO_ROOM,
+        lacks.getLast().describe()
+            + "; they load beside the ones that they replace, and compactions and moves are making"
+            + " what room they can. If this lasts, add a node, or give the nodes a larger budget");
   }
 }

@@ -209,14 +209,17 @@ final class Cluster {
     return node.isOpen() || (node.isLive() && lackToDrain(node) > 0);
   }
 
-  /** How many bytes the other nodes lack to take all of a draining node's copies, or 0. */
+  /**
+   * How many bytes the other nodes lack to take all of a draining node's copies, or 0. It keeps
+   * room for sleepers only if they lack that too.
+   */
   long lackToDrain(NodePlan node) {
     long room =
         nodes().stream()
             .filter(NodePlan::isOpen)
             .mapToLong(other -> Math.max(0, Room.CAN_WAIT.on(other)))
             .sum();
-    return Math.max(0, node.planned() - room);
+    return Math.max(0, node.planned() - room) + node.view().wakeRoom();
   }
 
   /** The nodes that take copies, emptiest first. */

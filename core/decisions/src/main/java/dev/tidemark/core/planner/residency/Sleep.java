@@ -11,10 +11,14 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.ByNode;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.DraftName;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -44,19 +48,41 @@ final class Sleep {
   private final Ledgers ledgers;
   private final Uses uses;
   private final Victims victims;
+  private final Map<ReplicaSet, Wake> wakes;
+  private final DraftHolds draftHolds;
 
-  /** Until when a node's drafts have a caller waiting, and so go after every on-demand copy. */
+  /** Until when one of a node's drafts is held, so that they go after every on-demand copy. */
   private final ByNode<Long> draftsStayUntil = new ByNode<>();
 
-  Sleep(PlannerState planner, Runtimes runtimes, Ledgers ledgers, Uses uses, Victims victims) {
+  Sleep(
+      PlannerState planner,
+      Runtimes runtimes,
+      Ledgers ledgers,
+      Uses uses,
+      Victims victims,
+      Map<ReplicaSet, Wake> wakes) {
     this.planner = planner;
     this.runtimes = runtimes;
     this.ledgers = ledgers;
     this.uses = uses;
     this.victims = victims;
+    this.wakes = wakes;
+    draftHolds = new DraftHolds(planner);
+  }
+
+  /** Whether it stays awake whoever needs its room. */
+  boolean isHeld(ReplicaSet collection) {
+    Wake wake = wakes.get(collection);
+    return wake != null && wake.holds();
+  }
+
+  /** One that a caller waits for would wake again at once, so it sleeps only if it has to. */
+  private boolean isWanted(ReplicaSet collection) {
+    return wakes.containsKey(collection);
   }
 
   void tick() {
+    draftHolds.tick();
     for (NodeState each : planner.nodes()) {
       Ledger node = ledgers.of(each);
       if (!node.onDemand().isEmpty()) {
@@ -75,10 +101,11 @@ final class Sleep {
       return;
     }
     Predicate<Uses.Use> cheap = use -> use.isIdle(planner.now()) || use.isNewcomer();
-    putToSleep(victims.toFree(node, -node.spare(), cheap).copies());
-    putToSleep(victims.toFree(node, -node.spare() - yielding(node), _ -> true).copies());
+    putToSleep(victims.toFree(node, -node.spare(), this::isWanted, cheap).copies());
+    putToSleep(
+        victims.toFree(node, -node.spare() - yielding(node), this::isHeld, _ -> true).copies());
     if (node.spare() >= 0) {
-      free(node, node.optionalLack(), cheap);
+      free(node, node.optionalLack(), this::isWanted, cheap);
     }
   }
 
@@ -89,12 +116,13 @@ final class Sleep {
     long surplus =
         node.onDemand().size() - (goes ? 0 : Math.max(FEW_COPIES, node.budget() / BUDGET_PER_COPY));
     if (surplus > 0) {
-      putToSleep(victims.inOrder(node, idle).limit(Math.min(surplus, UNHURRIED)).toList());
+      putToSleep(
+          victims.inOrder(node, this::isWanted, idle).limit(Math.min(surplus, UNHURRIED)).toList());
     }
     // Beside kept rows that leave little, the headroom would have every collection sleep.
     long headroom = Math.min(HEADROOM_STEPS * node.step(), node.roomToWake(0) / 4);
     if (node.node().isLive()) {
-      putToSleep(victims.toFree(node, headroom - node.spare(), idle).copies());
+      putToSleep(victims.toFree(node, headroom - node.spare(), this::isWanted, idle).copies());
     }
   }
 
@@ -106,22 +134,32 @@ final class Sleep {
 
   /** Gives a draft that a caller waits for any on-demand copy's room. Says whether any went. */
   boolean makeRoomFor(CollectionRuntime draft) {
-    for (ReplicaState replica : draft.replicas().replicas()) {
-      draftsStayUntil.put(replica.node(), planner.now() + Timing.LAG_MS);
-    }
+    ReplicaSet owner = runtimes.get(DraftName.owner(draft.name())).replicas();
     boolean freed = false;
     for (Shortage lack :
         draft.replicas().isDue()
             ? List.<Shortage>of()
             : draft.unloaded().lastingShortages().toList()) {
-      freed |= free(ledgers.of(lack.node()), lack.bytes(), _ -> true);
+      freed |=
+          free(
+              ledgers.of(lack.node()),
+              lack.bytes(),
+              it -> it.equals(owner) || isHeld(it),
+              _ -> true);
+    }
+    if (draftHolds.renew(draft) || freed) {
+      for (ReplicaState replica : draft.replicas().replicas()) {
+        draftsStayUntil.put(replica.node(), planner.now() + Timing.LAG_MS);
+      }
+      Optional.ofNullable(wakes.get(owner)).ifPresent(Wake::progressed);
     }
     return freed;
   }
 
   /** Frees all of so many bytes or none, and says which. */
-  private boolean free(Ledger node, long bytes, Predicate<Uses.Use> mayGo) {
-    Victims.Choice choice = victims.toFree(node, bytes, mayGo);
+  private boolean free(
+      Ledger node, long bytes, Predicate<ReplicaSet> held, Predicate<Uses.Use> mayGo) {
+    Victims.Choice choice = victims.toFree(node, bytes, held, mayGo);
     boolean enough = choice.bytes() >= bytes;
     if (enough) {
       putToSleep(choice.copies());

@@ -50,24 +50,22 @@ final class Victims {
 
   private final PlannerState planner;
   private final Uses uses;
-  private final Predicate<ReplicaSet> isHeld;
   private final ByNode<Order> orders = new ByNode<>();
 
-  Victims(PlannerState planner, Uses uses, Predicate<ReplicaSet> isHeld) {
+  Victims(PlannerState planner, Uses uses) {
     this.planner = planner;
     this.uses = uses;
-    this.isHeld = isHeld;
   }
 
   /**
    * The first that free so many bytes, or as many as there are before one that {@code mayGo}
-   * spares.
+   * spares. Those that are {@code held} are passed over.
    */
-  Choice toFree(Ledger node, long bytes, Predicate<Uses.Use> mayGo) {
+  Choice toFree(Ledger node, long bytes, Predicate<ReplicaSet> held, Predicate<Uses.Use> mayGo) {
     var chosen = new ArrayList<ReplicaState>();
     long freed = 0;
     for (Iterator<ReplicaState> copies =
-            bytes > 0 ? inOrder(node, mayGo).iterator() : Collections.emptyIterator();
+            bytes > 0 ? inOrder(node, held, mayGo).iterator() : Collections.emptyIterator();
         freed < bytes && copies.hasNext(); ) {
       chosen.add(copies.next());
       freed += chosen.getLast().share().kept();
@@ -76,10 +74,10 @@ final class Victims {
   }
 
   /** One that was used since the order was made is passed over. */
-  Stream<ReplicaState> inOrder(Ledger node, Predicate<Uses.Use> mayGo) {
+  Stream<ReplicaState> inOrder(Ledger node, Predicate<ReplicaSet> held, Predicate<Uses.Use> mayGo) {
     return orderOf(node).copies().stream()
         .filter(it -> it.rank() == it.use().rank() && node.onDemand().contains(it.copy()))
-        .filter(it -> !isHeld.test(it.copy().collection()))
+        .filter(it -> !held.test(it.copy().collection()))
         .takeWhile(it -> mayGo.test(it.use()))
         .map(Ranked::copy);
   }

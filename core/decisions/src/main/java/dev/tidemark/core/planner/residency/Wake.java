@@ -17,13 +17,16 @@ import java.util.function.Predicate;
 /**
  * One collection that somebody wants awake. It waits for room while the collection is asleep, and
  * from then on holds it awake: while it loads, and until the searches that waited have ended.
+ *
+ * <p>The hold is a lease that only progress renews. While a retry renewed it, a caller who could
+ * never be answered starved other sleepers, and kept saved writes from loading ({@code HoldsTest}).
  */
 final class Wake {
   /** A caller is told this often that the collection is still waking, and asks again. */
   private static final long PATIENCE_MS = 1_000;
 
-  /** Searches whose node never says that they have ended hold the collection for this long. */
-  private static final long TICKET_MS = 2_000;
+  /** A hold outlasts its last progress by this long, and so does a search that never ends. */
+  private static final long LEASE_MS = 2_000;
 
   /** A node's searches of the collection, or of one of its drafts. */
   private record Caller(
@@ -46,6 +49,10 @@ final class Wake {
   private final Map<Long, Long> tickets = new HashMap<>();
 
   private long wantedUntil;
+  private long heldUntil;
+
+  /** Whether any search has been let in since its copies were placed. */
+  private boolean searched;
 
   Wake(CollectionRuntime collection) {
     this.collection = collection;
@@ -60,7 +67,23 @@ final class Wake {
     tickets.remove(ticket);
   }
 
-  /** Keeps its place, or its hold, for a caller who is about to ask again. */
+  /** Its turn begins. */
+  void placed() {
+    firstInLineAt = Long.MAX_VALUE;
+    searched = false;
+    progressed();
+  }
+
+  void progressed() {
+    heldUntil = now() + LEASE_MS;
+  }
+
+  /** Whether its collection may not be put to sleep for another's sake. */
+  boolean holds() {
+    return now() < heldUntil || (!collection.replicas().isDropped() && isLoading());
+  }
+
+  /** Keeps its place for a caller who is about to ask again. */
   void prolong() {
     wantedUntil = now() + PATIENCE_MS;
   }
@@ -84,6 +107,9 @@ final class Wake {
 
   /** Answers the callers whose searches can run, or who have waited long enough to hear. */
   void answer() {
+    if (!collection.replicas().isDropped() && isLoading()) {
+      progressed();
+    }
     tickets.values().removeIf(until -> until <= now());
     callers.removeIf(this::answer);
   }
@@ -97,7 +123,11 @@ final class Wake {
     }
     List<String> admitting = admitting(target);
     if (!admitting.isEmpty()) {
-      tickets.put(caller.ticket(), now() + TICKET_MS);
+      tickets.put(caller.ticket(), now() + LEASE_MS);
+      if (!searched) {
+        searched = true;
+        progressed();
+      }
     } else if (now() >= caller.until()) {
       prolong();
     } else {

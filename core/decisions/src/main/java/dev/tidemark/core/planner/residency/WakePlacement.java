@@ -128,7 +128,11 @@ final class WakePlacement {
       Ledger node = ledgerOf(copy);
       long lack = need.of(copy.shards()) - Math.max(0, node.spare());
       if (victims
-              .toFree(node, lack, it -> it.isIdle(planner.now()) || it.rank() <= use.rank())
+              .toFree(
+                  node,
+                  lack,
+                  sleep::isHeld,
+                  it -> it.isIdle(planner.now()) || it.rank() <= use.rank())
               .bytes()
           < lack) {
         dear.add(node);

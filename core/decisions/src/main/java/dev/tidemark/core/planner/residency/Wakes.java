@@ -2,10 +2,12 @@ package dev.tidemark.core.planner.residency;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Need;
+import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.NodeState;
@@ -21,6 +23,7 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -29,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
@@ -67,8 +71,8 @@ public final class Wakes {
   private final Sleep sleep;
   private final FailedLoaders failed;
 
-  /** Oldest first. */
-  private final Map<ReplicaSet, Wake> wakes = new LinkedHashMap<>();
+  /** In the order of their turns. One that is placed goes last, as it may need another. */
+  private final SequencedMap<ReplicaSet, Wake> wakes = new LinkedHashMap<>();
 
   /** Those that something has happened to. A tick adds them all. */
   private final SequencedSet<Wake> due = new LinkedHashSet<>();
@@ -90,8 +94,8 @@ public final class Wakes {
     this.ledgers = ledgers;
     uses = new Uses(planner);
     failed = new FailedLoaders(planner);
-    victims = new Victims(planner, uses, wakes::containsKey);
-    sleep = new Sleep(planner, runtimes, ledgers, uses, victims);
+    victims = new Victims(planner, uses);
+    sleep = new Sleep(planner, runtimes, ledgers, uses, victims, wakes);
     ledgers.wakeRoom().plan();
   }
 
@@ -153,6 +157,7 @@ public final class Wakes {
       return drafts.stream().noneMatch(sleep::makeRoomFor);
     }
     if (collection.state().isAsleep() && isHopeless(collection)) {
+      ledgers.wakeRoom().reclaim();
       throw noRoom(collection);
     }
     Wake wake = want(collection);
@@ -374,8 +379,8 @@ public final class Wakes {
     }
     roundDue = false;
     var round = new WakePlacement(planner, ledgers, sleep, victims, failed);
-    wakes.keySet().forEach(round::hold);
-    boolean placed = false;
+    wakes.keySet().stream().filter(sleep::isHeld).forEach(round::hold);
+    var placed = new ArrayList<Wake>();
     int passed = 0;
     for (Iterator<Wake> all = wakes.values().iterator(); all.hasNext() && passed < MAX_PASSED; ) {
       Wake wake = all.next();
@@ -386,8 +391,9 @@ public final class Wakes {
       collection.unloaded().skipWrites();
       switch (choose(round, wake)) {
         case WakePlacement.Place(List<Copy> copies) -> {
+          wake.placed();
           place(collection, copies);
-          placed = true;
+          placed.add(wake);
         }
         case WakePlacement.Wait _ -> {
           if (passed++ == 0) {
@@ -395,6 +401,7 @@ public final class Wakes {
           }
         }
         case WakePlacement.NoRoom _ -> {
+          ledgers.wakeRoom().reclaim();
           if (isHopeless(collection)) {
             wake.refuse(noRoom(collection));
             due.add(wake);
@@ -402,7 +409,8 @@ public final class Wakes {
         }
       }
     }
-    return placed;
+    placed.forEach(wake -> wakes.putLast(wake.collection.replicas(), wake));
+    return !placed.isEmpty();
   }
 
   private WakePlacement.Verdict choose(WakePlacement round, Wake wake) {
@@ -427,7 +435,7 @@ public final class Wakes {
   /**
    * Changes a collection's residency. A sleeper that is to stay in memory wakes for that.
    *
-   * @throws TidemarkException with NO_ROOM if it does not fit among those that stay in memory
+   * @throws TidemarkException with NO_ROOM if it could then not be served
    */
   public void setResidency(CollectionRuntime collection, Residency wanted) {
     CollectionSpec spec = collection.state().spec();
@@ -437,6 +445,8 @@ public final class Wakes {
     if (spec.onDemand() && wanted == Residency.MEMORY) {
       admitToMemory(collection);
       forget(collection);
+    } else if (!spec.onDemand() && wanted == Residency.ON_DEMAND) {
+      requireRoomToWake(collection);
     }
     collection
         .replicas()
@@ -445,6 +455,34 @@ public final class Wakes {
     collection.replicas().wake();
     if (wanted == Residency.ON_DEMAND) {
       ledgers.wakeRoom().keep(collection.footprint().toWake());
+    }
+  }
+
+  /**
+   * Deletes may fill a node further than a wake can. A collection that they had filled went off
+   * line with the new residency, and had no room for the old ({@code WakeRoomTest}).
+   */
+  private void requireRoomToWake(CollectionRuntime collection) {
+    Need need = collection.footprint().toWake();
+    List<Copy> withRoom =
+        collection.state().placement().serving().stream()
+            .filter(
+                copy -> {
+                  Shortage lack = collection.admission().shortageOf(copy);
+                  return lack == null || !lack.lasting();
+                })
+            .toList();
+    int copies =
+        Math.min(need.spec().copies(), Coverage.of(withRoom).fewest(need.spec().allShards()));
+    var own = new HashMap<Ledger, Long>();
+    collection
+        .replicas()
+        .replicas()
+        .forEach(it -> own.put(ledgers.of(it.node()), it.share().kept()));
+    if (copies > 0
+        && need.whole() > 0
+        && !ledgers.wakeRoom().hasRoomFor(copies, need, it -> own.getOrDefault(it, 0L))) {
+      throw noRoom(collection);
     }
   }
 

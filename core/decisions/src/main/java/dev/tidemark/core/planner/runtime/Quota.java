@@ -37,7 +37,7 @@ public final class Quota {
     this.compaction = compaction;
   }
 
-  /** Refuses a seal that would pass the quota. One of deletes alone is not to be asked about. */
+  /** Refuses a seal that would pass the quota. Deletes that free room are not to be asked about. */
   void admit(List<String> keys, List<Content> contents) {
     long bytes = charge(contents);
     if (keys.size() == 1 && excess(bytes) != null) {
@@ -104,7 +104,7 @@ public final class Quota {
           ErrorCode.OVER_QUOTA,
           excess
               + "; replaced and deleted rows are being compacted away. If this lasts, delete rows"
-              + " or raise the quota");
+              + " that exist, in batches of their own, or raise the quota");
     }
   }
 

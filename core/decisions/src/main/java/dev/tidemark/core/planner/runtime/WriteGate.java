@@ -65,21 +65,29 @@ public final class WriteGate {
     if (lackOfRoom().isEmpty()) {
       last = null; // Or it would come back as later rows fill the room.
     }
-    try {
-      if (intake == Intake.ROWS) {
-        quota.admit(keys, contents);
-      }
-      room.admit(keys, contents, intake);
-    } catch (TidemarkException refusal) {
-      if (refusal.code() == ErrorCode.OVER_QUOTA || refusal.code() == ErrorCode.NO_ROOM) {
-        last = new Refused(keys, contents, intake);
-        refusedAt = collection.now();
-      }
-      throw refusal;
-    }
+    remembering(
+        new Refused(keys, contents, intake),
+        () -> {
+          if (intake.mayStay()) {
+            quota.admit(keys, contents);
+          }
+          room.admit(keys, contents, intake);
+        });
     if ((intake == Intake.ROWS && collection.now() - refusedAt >= REMEMBERED_MS)
         || (last != null && !Collections.disjoint(keys, last.keys()))) {
       last = null;
+    }
+  }
+
+  private void remembering(Refused write, Runnable check) {
+    try {
+      check.run();
+    } catch (TidemarkException refusal) {
+      if (refusal.code() == ErrorCode.OVER_QUOTA || refusal.code() == ErrorCode.NO_ROOM) {
+        last = write;
+        refusedAt = collection.now();
+      }
+      throw refusal;
     }
   }
 
@@ -91,7 +99,13 @@ public final class WriteGate {
    * @return false if its exact size must decide, so that it has to be built as a seal
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
-  public boolean admit(String key, TailEntry entry, boolean onlyDeletes) {
+  public boolean admit(String key, TailEntry entry, Intake intake) {
+    boolean onlyDeletes = intake != Intake.ROWS;
+    if (intake == Intake.TOMBSTONES && !quota.allows(entry::heapBytes)) {
+      // What stays of a delete is shorter than its line, so no worker need measure it.
+      List<Content> lines = List.of(TailAdmission.asSegment(entry, _ -> entry.heapBytes()));
+      remembering(new Refused(List.of(key), lines, intake), () -> quota.admit(List.of(key), lines));
+    }
     if ((!onlyDeletes && quota.needsExactSize(() -> tail.chargeOf(entry)))
         || !room.keepsWakeRoomFor(entry)) {
       return false;
@@ -167,7 +181,7 @@ public final class WriteGate {
     if (last == null) {
       return Optional.empty();
     }
-    String excess = last.intake() == Intake.ROWS ? quota.excess(last.contents()) : null;
+    String excess = last.intake().mayStay() ? quota.excess(last.contents()) : null;
     if (excess != null) {
       return Optional.of(
           problem(Problem.Kind.OVER_QUOTA, excess, "delete rows, or raise its quota"));

@@ -31,7 +31,11 @@ public record CellView(
   public record Totals(
       long term, List<Node> nodes, int workers, Freshness freshness, List<Problem> ofJobs) {}
 
-  /** One query node, as it last reported. */
+  /**
+   * One query node, as it last reported.
+   *
+   * @param strandsSleepers whether it is draining, and some sleeper could not wake without it
+   */
   public record Node(
       NodeInfo info,
       boolean live,
@@ -41,7 +45,8 @@ public record CellView(
       double load,
       Map<String, Long> heat,
       boolean warming,
-      boolean stopping) {}
+      boolean stopping,
+      boolean strandsSleepers) {}
 
   private Stream<CollectionView> withoutDrafts() {
     return active.stream().filter(each -> !each.isDraft());

@@ -166,7 +166,8 @@ public final class Statuses {
               node.load(),
               node.heat(),
               node.isWarming(),
-              node.isStopping()));
+              node.isStopping(),
+              node.isLive() && node.isDraining() && ledgers.of(node).wakeRoom() > 0));
     }
     return new CellView.Totals(
         planner.catalog().term(), nodes, workers.ids().size(), freshness, jobs.problems());

@@ -49,6 +49,9 @@ final class Takeover {
     Set<String> ids = stopping.stream().map(node -> node.info().id()).collect(Collectors.toSet());
     var addedCores = new HashMap<String, Double>();
     for (CellView.Node node : stopping) {
+      if (node.strandsSleepers()) {
+        return false;
+      }
       for (CollectionView collection : heldBy(node)) {
         if (needsHeir(collection, node) && !handOn(collection, node, ids, addedCores)) {
           return false;

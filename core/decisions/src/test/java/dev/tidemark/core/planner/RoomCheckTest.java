@@ -1,0 +1,111 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each kind of record is saved only if its collection can be served afterwards. */
+class RoomCheckTest {
+  private final Rig rig = new Rig();
+  private int keys;
+
+  RoomCheckTest() {
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("shop", 20, 1);
+    rig.create("other", 50, 1);
+  }
+
+  @Test
+  void aMergeThatANodeCouldNotLoadOnItsReturnIsDiscardedOnce() {
+    rig.write("other", 16 * MB);
+    rig.nodes.get("n1").silent = true;
+    rig.planner.disconnected("n1");
+    rig.pass(5_000);
+    var worker = new FakeWorker(rig);
+    var merges = new ArrayList<Job.Fold>();
+    for (int seal = 0; seal < 70; seal++) {
+      Content rows = rig.content("shop", ShardSet.of(0), 1, 1_000);
+      rig.call(rig.submit("shop", new Change.Seal(List.of(rows))));
+      merges.addAll(worker.work(1_100, Job.Fold.class));
+    }
+    List<Long> inputs = merges.getFirst().inputs().stream().map(Segment::id).toList();
+    var grown = new Change.Fold(inputs, List.of(rig.content("shop", ShardSet.of(0), 60, 300 * MB)));
+
+    assertThatThrownBy(() -> rig.call(rig.submit("shop", grown))).hasMessageContaining("lacks");
+    List.copyOf(worker.running).forEach(work -> worker.end(work, "refused"));
+    assertThat(worker.work(5_000, Job.Fold.class)).isEmpty();
+
+    rig.restart("n1", 1_000 * MB);
+    rig.pass(5_000);
+    assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
+  @Test
+  void aRollbackNeedsRoomForTheRowsThatItsPatchesGive() {
+    rig.write("shop", 10 * MB);
+    assertThat(refusalsOf(new Call.SetCheckpoint("shop", "plain", true))).isEmpty();
+    rig.call(rig.submit("shop", rig.patches("shop", 2_000)));
+    assertThat(refusalsOf(new Call.SetCheckpoint("shop", "patched", true))).isEmpty();
+    assertThat(refusalsOf(new Call.Rollback("shop", "plain"))).isEmpty();
+    rig.write("other", 13 * MB);
+
+    assertThat(refusalsOf(new Call.Rollback("shop", "patched"))).containsExactly(ErrorCode.NO_ROOM);
+
+    rig.restart("n1", 2_000 * MB);
+    assertThat(refusalsOf(new Call.Rollback("shop", "patched"))).isEmpty();
+  }
+
+  @Test
+  void aQuotaStopsOnlyTheDeletesThatMayFreeNothing() {
+    rig.write("shop", MB);
+    rig.call(new Call.SetQuota("shop", 10 * MB));
+
+    assertThatThrownBy(() -> sealDeletes(10, false)).hasMessageContaining("quota");
+    assertThatThrownBy(() -> appendDeletes(10, false)).hasMessageContaining("quota");
+    sealDeletes(0, false);
+    sealDeletes(10, true);
+    appendDeletes(0, false);
+    appendDeletes(10, true);
+  }
+
+  private void sealDeletes(int revised, boolean findsRows) {
+    StoredObject ids = rig.content("shop", ShardSet.of(0), 10, 1_000).rows();
+    var seal =
+        new Change.Seal(List.of(new Content(ShardSet.of(0), 10, 10, ids, List.of(), revised)));
+    rig.call(Call.Submit.of(rig.state("shop").spec(), List.of(write(findsRows)), seal, false));
+  }
+
+  private void appendDeletes(int revised, boolean findsRows) {
+    var lines = new ShardLines(0, new byte[1_000], 10, 10, revised, 0);
+    rig.call(Call.Append.of(rig.state("shop").spec(), write(findsRows), List.of(lines)));
+  }
+
+  private Call.Write write(boolean findsRows) {
+    return new Call.Write("key" + ++keys, keys, rig.log.token(), null, null, findsRows);
+  }
+
+  private <R> List<ErrorCode> refusalsOf(Call<R> call) {
+    var refusals = new ArrayList<ErrorCode>();
+    var replies = new ArrayList<R>();
+    rig.offer(
+        new Call.Guarded<>(call, "key" + ++keys, rig.log.token()),
+        replies::add,
+        why -> refusals.add(why.code()));
+    rig.pass(1_000);
+    assertThat(replies.size() + refusals.size()).isOne();
+    return refusals;
+  }
+}

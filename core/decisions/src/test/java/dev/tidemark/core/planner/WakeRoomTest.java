@@ -1,0 +1,202 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.Residency;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Nothing takes the room that a sleeper needs to wake. Nodes have 100 MB. */
+class WakeRoomTest {
+  private final Rig rig = new Rig();
+  private int writes;
+
+  @Test
+  void aFeedDoesNotTakeItWhileItsNodeRestarts() {
+    rig.addNodes(2, 100 * MB);
+    sleeper(1, 50);
+    rig.create("feed", 1, 2);
+    fill(() -> rig.write("feed", MB));
+
+    for (String node : List.of("n1", "n2")) {
+      rig.pass(10_000);
+      rig.nodes.get(node).silent = true;
+      rig.planner.disconnected(node);
+      rig.pass(5_000);
+      fill(() -> rig.write("feed", MB));
+      rig.restart(node, 100 * MB);
+    }
+
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void smallWritesOfANeighbourDoNotTakeIt() {
+    rig.addNodes(1, 100 * MB);
+    sleeper(1, 50);
+    rig.create("feed", 1, 1);
+    for (int each = 0; each < 40; each++) {
+      rig.write("feed", MB);
+    }
+    rig.pass(10_000);
+
+    var lines = List.of(new ShardLines(0, new byte[100_000], 1, 0, 0, 0));
+    fill(() -> rig.call(Call.Append.of(rig.state("feed").spec(), write(false), lines)));
+
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aNeighboursDeletesDoNotTakeIt() {
+    rig.addNodes(1, 100 * MB);
+    sleeper(1, 50);
+    rig.create("feed", 1, 1);
+    fill(() -> rig.write("feed", MB));
+
+    delete("feed", false, false);
+    fill(() -> delete("feed", false, false));
+
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aNeighbourCanStillDeleteOnceASmallerBudgetHasNoRoomForBoth() {
+    rig.addNodes(1, 100 * MB);
+    sleeper(1, 50);
+    rig.create("feed", 1, 1);
+    fill(() -> rig.write("feed", MB));
+    rig.restart("n1", 70 * MB);
+
+    delete("feed", false, false);
+
+    assertThat(rig.state("feed").waiting()).isEmpty();
+  }
+
+  @Test
+  void aSleepersOwnDeletesWithRevisionsDoNotTakeIt() {
+    rig.addNodes(1, 100 * MB);
+    sleeper(1, 90);
+
+    fill(() -> delete("sleeper", true, true));
+
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aCollectionThatCouldNotWakeStaysInMemory() {
+    rig.addNodes(1, 100 * MB);
+    rig.create("feed", 1, 1);
+    fill(() -> rig.write("feed", MB / 4));
+    fill(() -> delete("feed", true, false));
+
+    assertThatThrownBy(() -> rig.call(new Call.SetResidency("feed", Residency.ON_DEMAND)))
+        .hasMessageContaining("which the nodes lack");
+  }
+
+  @Test
+  void aNodeThatRowsHaveFilledLetsACollectionGoOnDemand() {
+    rig.addNodes(1, 100 * MB);
+    rig.create("feed", 1, 1);
+    fill(() -> rig.write("feed", MB));
+
+    rig.call(new Call.SetResidency("feed", Residency.ON_DEMAND));
+
+    assertThat(wakes("feed")).isTrue();
+  }
+
+  @Test
+  void aDrainWaitsUntilTheOtherNodesHaveIt() {
+    rig.addNodes(2, 100 * MB);
+    rig.call(new Call.Create(onDemand(60, 1), 0));
+    rig.write("sleeper", MB);
+    rig.write("sleeper", MB);
+
+    rig.call(new Call.Drain("n2", true));
+    assertThat(node("n2").safeToStop()).isFalse();
+    rig.pass(10_000);
+    assertThat(node("n2").safeToStop()).isFalse();
+
+    rig.addNodes(1, 100 * MB);
+    rig.pass(2_000);
+    assertThat(node("n2").safeToStop()).isTrue();
+  }
+
+  @Test
+  void aDrainThatItHoldsUpMovesNothing() {
+    rig.addNodes(3, 100 * MB);
+    sleeper(2, 40);
+    rig.create("feed", 12, 2);
+    for (int each = 0; each < 5; each++) {
+      rig.writePatiently("feed", MB);
+    }
+    rig.pass(30_000);
+    List<Copy> before = rig.state("feed").placement().serving();
+
+    for (String node : rig.nodes.keySet()) {
+      rig.call(new Call.Drain(node, true));
+      rig.pass(10_000);
+      assertThat(rig.state("feed").placement().serving()).as(node).isEqualTo(before);
+      rig.call(new Call.Drain(node, false));
+    }
+  }
+
+  private static CollectionSpec onDemand(int shards, int copies) {
+    return new CollectionSpec("sleeper", 0, shards, copies, List.of(), Map.of())
+        .withResidency(Residency.ON_DEMAND);
+  }
+
+  private void sleeper(int copies, int megabytes) {
+    rig.call(new Call.Create(onDemand(1, copies), 0));
+    for (int each = 0; each < megabytes; each++) {
+      rig.write("sleeper", MB);
+    }
+  }
+
+  private Call.Write write(boolean findsRows) {
+    return new Call.Write("write" + ++writes, writes, rig.log.token(), null, null, findsRows);
+  }
+
+  private void delete(String name, boolean revised, boolean findsRows) {
+    StoredObject ids = rig.content(name, ShardSet.of(0), 10, MB / 4).rows();
+    var deletes = new Content(ShardSet.of(0), 10, 10, ids, List.of(), revised ? 10 : 0);
+    var seal = new Change.Seal(List.of(deletes));
+    rig.call(Call.Submit.of(rig.state(name).spec(), List.of(write(findsRows)), seal, false));
+  }
+
+  private static void fill(Runnable write) {
+    for (int each = 0; each < 400; each++) {
+      try {
+        write.run();
+      } catch (TidemarkException _) {
+        return;
+      }
+    }
+    throw new AssertionError("no write was refused");
+  }
+
+  private boolean wakes(String name) {
+    rig.offer(new Call.Wake(name, 1), _ -> {}, _ -> {});
+    rig.pass(500);
+    return !rig.state(name).isAsleep();
+  }
+
+  private NodeStatus node(String id) {
+    return rig.call(new Call.ListNodes()).nodes().stream()
+        .filter(each -> each.id().equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+}
