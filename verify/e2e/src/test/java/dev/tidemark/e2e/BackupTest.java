@@ -63,8 +63,8 @@ class BackupTest {
       long back = client.admin().rollback(SHOP, "before-" + published);
       assertThat(client.search(SHOP, Writer.everyRow().minChange(back).build()).total())
           .isEqualTo(5_000);
-      long again =
-          client.admin().publish(SHOP, "kept", PublishRequest.DEFAULTS.discardingChanges());
+      var checked = new PublishRequest(client.admin().status(SHOP + "/kept").saved(), null);
+      long again = client.admin().publish(SHOP, "kept", checked.discardingChanges());
       assertThat(client.search(SHOP, Writer.everyRow().minChange(again).build()).total())
           .isEqualTo(5_000);
     }
