@@ -147,6 +147,9 @@ abstract class BackupCommands implements Callable<Integer> {
         }
         state.notes().forEach(output::note);
         var source = new StoreSource(archived, owner);
+        if (!from.assumeComplete) {
+          state = source.complete(state, from.wanted(), which.collection);
+        }
         var recovery = new CollectionRecovery(catalog, objects, source, super::copied);
         source.restore(
             state, from.wanted(), each -> which.run(recovery, each.image(), each.timeMs(), output));

@@ -167,6 +167,7 @@ final class BackupService {
   }
 
   private void commit(CatalogImage backup, long base) {
+    var _ = Failures.await(inbox.call(new Call.Upgrade(backup.level())));
     long attempt = ThreadLocalRandom.current().nextLong();
     List<ReceiptBucket.Image> buckets = backup.receipts().table();
     buckets.stream()

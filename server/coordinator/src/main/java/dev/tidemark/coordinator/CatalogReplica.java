@@ -191,6 +191,10 @@ final class CatalogReplica implements ReplicatedState {
     return catalog.provenance().hasForked(order);
   }
 
+  synchronized boolean isBlank() {
+    return !catalog.hasHadCollections() && catalog.nodes().isEmpty();
+  }
+
   synchronized boolean hasHadCollections() {
     return catalog.hasHadCollections();
   }

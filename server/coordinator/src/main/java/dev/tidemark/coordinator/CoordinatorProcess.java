@@ -81,6 +81,13 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final AtomicLong clashBase = new AtomicLong();
 
   private final OldDiskCheck oldDisk = new OldDiskCheck(replica::restores);
+  private final FirstLevel firstLevel =
+      new FirstLevel(
+          replica,
+          peers::levelOfStrangers,
+          level -> {
+            var _ = inbox.call(new Call.Upgrade(level));
+          });
   private volatile boolean failed;
   private volatile boolean stopping;
   private final DataDirectory directory;
@@ -219,7 +226,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .serveAnyCluster(ArchiveEnd.ASK, (_, _) -> ArchiveEnd.heardBy(peers.links()))
                 .serveAnyCluster(
                     CoordinatorLink.ASK_STRANGER,
-                    (_, _) -> CompletableFuture.supplyAsync(replica::asStranger))
+                    (_, _) -> CompletableFuture.supplyAsync(this::answerStranger))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, log::serve));
     wire.health().watchReadiness(this::isReady);
@@ -254,6 +261,19 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private long leadingTerm() {
     return log.leadingTerm();
+  }
+
+  private CoordinatorLink.Stranger answerStranger() {
+    if (leadingTerm() > 0) {
+      firstLevel.heardStranger();
+    }
+    return replica.asStranger();
+  }
+
+  private void chooseFirstLevel() {
+    if (firstLevel.isOpen() && leadingTerm() > 0) {
+      firstLevel.beforeOwnProcess();
+    }
   }
 
   private boolean hasRestartedAlone() {
@@ -435,6 +455,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         if (message instanceof FromPeer.TailReport report) {
           tracer.heard(peer, report);
         }
+        chooseFirstLevel();
         inbox.received(peer, message);
       }
     }
@@ -442,6 +463,9 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public <R> CompletableFuture<R> call(Call<R> call) {
       long arrivedAt = System.nanoTime();
+      if (!(call instanceof Call.Join)) { // Another cell joins emptied coordinators at once.
+        chooseFirstLevel();
+      }
       CompletableFuture<R> answer = router.answer(call);
       var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure, arrivedAt));
       return answer;

@@ -77,6 +77,11 @@ final class PlannerTerm {
           }
 
           @Override
+          public boolean choosesFirstLevel() {
+            return true;
+          }
+
+          @Override
           public KeptStates keptStates() {
             return around.keptStates();
           }

@@ -35,9 +35,12 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
+import dev.tidemark.store.Volume;
 import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -572,6 +575,28 @@ class BackupTest {
         .isThrownBy(() -> restore(cluster("store"), NOON))
         .withMessageContaining("damaged");
     assertKeepsItsStore(shop);
+  }
+
+  @Test
+  void aBackupOnAFullDiskIsRestoredWithoutANote() throws IOException {
+    take(shop);
+    Volume disk = BackupLocation.of(backup).volume();
+    InvocationHandler full =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "put" -> throw new IOException("No space left on device");
+              case "isFull" -> true;
+              default -> method.invoke(disk, arguments);
+            };
+    var volume =
+        (Volume)
+            Proxy.newProxyInstance(
+                Volume.class.getClassLoader(), new Class<?>[] {Volume.class}, full);
+    Shop fresh = cluster("new");
+
+    Recovery.restore(fresh, fresh.store, new BackupLocation(volume), false, () -> NOON, _ -> {});
+
+    assertThat(fresh.catalog.collection("busy")).isPresent();
   }
 
   /** A file in the place of the notes' folder fails them as a full volume does. */

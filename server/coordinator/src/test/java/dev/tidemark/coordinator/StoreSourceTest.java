@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.archive.ArchiveReader;
 import dev.tidemark.coordinator.archive.ArchivedState;
@@ -72,6 +73,25 @@ class StoreSourceTest {
     assertThatIOException()
         .isThrownBy(() -> restore(ArchiveReader.Wanted.at(1)))
         .withMessageContaining("--history");
+  }
+
+  @Test
+  void anArchiveWhoseEndNobodyKnowsIsComparedWithItsClusterOrRefused() throws IOException {
+    var doubted = new ArchivedState(read.image(), shop.group(), 1, false, List.of());
+    var running = new StoreSource(shop.store, shop);
+    var lost = new StoreSource(shop.store, null);
+    ArchiveReader.Wanted latest = ArchiveReader.Wanted.LATEST;
+    ArchiveReader.Wanted earlier = ArchiveReader.Wanted.at(2);
+    assertThat(lost.complete(read, latest, "shop")).isSameAs(read);
+    assertThatThrownBy(() -> lost.complete(doubted, latest, "shop"))
+        .hasMessageContaining("--assume-complete");
+    assertThat(running.complete(doubted, earlier, "shop")).isSameAs(doubted);
+
+    shop.seal("shop");
+    assertThatThrownBy(() -> running.complete(doubted, earlier, "shop"))
+        .hasMessageContaining("--assume-complete");
+    assertThat(running.complete(doubted, latest, "shop").image().position())
+        .isEqualTo(shop.catalog.position());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Version;
 import java.util.Collections;
 import java.util.List;
@@ -66,7 +67,9 @@ public final class Restore {
     if (base <= Math.max(highest(live), highest(backup))) {
       return Optional.of("this machine's clock is behind that of an earlier restore");
     }
-    if (backup.level() > live.level()) {
+    // Coordinators that no node has joined are raised to the backup's level just before it.
+    if (backup.level()
+        > (live.nodes().isEmpty() ? FeatureLevels.SUPPORTED.highest() : live.level())) {
       return Optional.of(
           "the backup is of feature level %d, and this cluster is at %d: upgrade it, and finalize"
               .formatted(backup.level(), live.level()));

@@ -39,6 +39,11 @@ public final class OutputBuffer {
       return Long.MAX_VALUE;
     }
 
+    /** Whether the shell gives a new cluster its feature level, by a {@code Call.Upgrade}. */
+    default boolean choosesFirstLevel() {
+      return false;
+    }
+
     default KeptStates keptStates() {
       return KeptStates.NONE;
     }
@@ -126,6 +131,10 @@ public final class OutputBuffer {
   /** Whether what only catalogs from before {@code position} name may be deleted from the store. */
   public boolean isWitnessed(long position) {
     return position <= io.witnessed();
+  }
+
+  public boolean choosesFirstLevel() {
+    return io.choosesFirstLevel();
   }
 
   public KeptStates keptStates() {

@@ -10,11 +10,16 @@ final class Upgrades {
   private Upgrades() {}
 
   /**
-   * A new cluster has no earlier release to go back to, and so begins at the highest level. One
-   * that has skipped a release, by a full stop, moves up to the lowest that this one can write.
+   * A new cluster has no earlier release to go back to, and so begins at the highest level, unless
+   * the shell sees that it replaces another. One that has skipped a release, by a full stop, moves
+   * up to the lowest that this one can write.
    */
   static void begin(PlannerState planner, boolean isNew) {
-    raise(planner, isNew ? FeatureLevels.SUPPORTED.highest() : FeatureLevels.SUPPORTED.lowest());
+    raise(
+        planner,
+        isNew && !planner.output().choosesFirstLevel()
+            ? FeatureLevels.SUPPORTED.highest()
+            : FeatureLevels.SUPPORTED.lowest());
   }
 
   static UpgradeStatus raise(PlannerState planner, int level) {

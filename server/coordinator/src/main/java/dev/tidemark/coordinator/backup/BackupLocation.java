@@ -141,6 +141,13 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
       volume.put(RESTORES + note, file -> Files.writeString(file, String.join("\n", addresses)));
     } catch (AccessDeniedException _) {
       // A backup that is read-only takes no note, and is restored all the same.
+    } catch (IOException e) {
+      if (!volume.isFull()) { // So is one whose disk a failed update has filled (BackupTest).
+        throw new IOException(
+            "the backup takes no note of this restore: %s. Mend that, or make the backup read-only"
+                .formatted(e.getMessage()),
+            e);
+      }
     }
   }
 

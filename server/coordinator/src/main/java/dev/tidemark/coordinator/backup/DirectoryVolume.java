@@ -26,6 +26,9 @@ record DirectoryVolume(Path root) implements Volume {
   /** Ends the name of a file until it is whole. */
   private static final String PARTIAL = ".tidemark-part";
 
+  /** A file system refuses a new folder and file while it still reports a few blocks. */
+  private static final long NEARLY_NO_BYTES = 1 << 20;
+
   @Override
   public boolean isEmpty() throws IOException {
     try (Stream<Path> entries = Files.list(Files.createDirectories(root))) {
@@ -71,6 +74,11 @@ record DirectoryVolume(Path root) implements Volume {
     filler.fill(partial);
     DurableFiles.sync(partial);
     DurableFiles.move(partial, file);
+  }
+
+  @Override
+  public boolean isFull() throws IOException {
+    return Files.getFileStore(root).getUsableSpace() < NEARLY_NO_BYTES;
   }
 
   @Override

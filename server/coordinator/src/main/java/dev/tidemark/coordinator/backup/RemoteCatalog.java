@@ -141,9 +141,15 @@ public final class RemoteCatalog implements LiveCatalog {
     return patiently(() -> ask(leader(), FIND_NOTES, group));
   }
 
+  /** A leader of the release before refuses the question. Nothing is confirmed then. */
   @Override
   public List<ArchiveEnd> archiveEnds() {
-    return patiently(() -> ask(leader(), ArchiveEnd.ASK, true)).ends();
+    MemberStatus leader = patiently(this::leader);
+    try {
+      return ask(leader, ArchiveEnd.ASK, true).ends();
+    } catch (TidemarkException _) {
+      return List.of();
+    }
   }
 
   @Override

@@ -2,11 +2,14 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.archive.ArchiveReader;
 import dev.tidemark.coordinator.archive.ArchivedState;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,36 @@ public record StoreSource(ObjectStore store, @Nullable LiveCatalog owner) implem
   /** A restore from this source. It changes nothing if it lacks a file. */
   public interface Attempt {
     void restore(ArchivedState state) throws IOException;
+  }
+
+  /**
+   * A state that is known to have all that the collection had at the wanted time. An archive that
+   * its cluster could not finish looks whole ({@code StoreSourceTest}).
+   */
+  public ArchivedState complete(ArchivedState read, ArchiveReader.Wanted wanted, String collection)
+      throws IOException {
+    if (read.isConfirmed()) {
+      return read;
+    }
+    if (owner != null) {
+      ArchivedState live = newest(wanted, read.cluster());
+      if (lastChange(read, collection).equals(lastChange(live, collection))) {
+        return read;
+      } else if (wanted.atMs() == ArchiveReader.Wanted.LATEST.atMs()) {
+        return live;
+      }
+    }
+    throw new TidemarkException(
+        ErrorCode.CONFLICT,
+        "nothing confirms that this archive is complete, since no query node or worker of its cluster has said where it ends. It gives the state of %s. If the store is no older copy, and that time is what you expect, add --assume-complete"
+            .formatted(Instant.ofEpochMilli(read.timeMs())));
+  }
+
+  private static List<List<Long>> lastChange(ArchivedState state, String collection) {
+    return state.image().collections().stream()
+        .filter(each -> each.spec().name().equals(collection))
+        .map(each -> List.of(each.spec().id(), each.counters().change()))
+        .toList();
   }
 
   /**

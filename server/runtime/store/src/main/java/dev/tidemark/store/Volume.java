@@ -72,4 +72,9 @@ public interface Volume extends Closeable {
                     new LostObjectException(
                         object, LostObjectException.Reason.MISSING, "is not in " + this));
   }
+
+  /** Whether it is known to have no room left. */
+  default boolean isFull() throws IOException {
+    return false;
+  }
 }

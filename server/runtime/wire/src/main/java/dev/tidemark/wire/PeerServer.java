@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -230,6 +231,14 @@ public final class PeerServer {
   /** Whether a node or worker of another cluster looks for its coordinators here. */
   public boolean hasStrangers() {
     return strangers().stream().anyMatch(link -> link.peerCluster() != Wire.NO_CLUSTER);
+  }
+
+  /** The highest feature level that any of those has heard of. */
+  public OptionalInt levelOfStrangers() {
+    return strangers().stream()
+        .mapToInt(link -> link.hello().level())
+        .filter(level -> level != Identity.NO_LEVEL)
+        .max();
   }
 
   private List<Connection> strangers() {

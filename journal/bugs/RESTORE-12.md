@@ -1,0 +1,19 @@
+# RESTORE-12: a restore during an upgrade finalized it
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** An upgraded coordinator lost its disk while the nodes still ran the release before. After the restore they were refused, and every write got 503.
+
+**Cause.** Empty coordinators took the highest feature level in their first term.
+
+**Fix.** They begin at the lowest, and `FirstLevel` raises it. While a lost cluster's processes call them, they take those processes' level. Otherwise they take the highest when their own first node or worker speaks. A restore into coordinators without nodes raises them to the level of what it restores.
+
+| also weighed | why not |
+| --- | --- |
+| Lower the level at the restore. | The old nodes are refused until then, and no process unlearns a level. |
+| Take the highest at the first collection. | A first cell may never have one, and an empty cell of an old service would finalize itself. |
+| Wait a second for old processes before the first term. | They can take longer, as while DNS lags. |
+
+**Cost.** A new cluster that no old process calls still takes the highest level. So finalize before adding a cell, and restore a backup onto one release.
+
+**Test.** `FirstLevelTest`.

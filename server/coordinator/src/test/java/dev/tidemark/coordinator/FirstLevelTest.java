@@ -1,0 +1,54 @@
+package dev.tidemark.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FeatureLevels;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+
+class FirstLevelTest {
+  private static final int LOWEST = FeatureLevels.SUPPORTED.lowest();
+  private static final int HIGHEST = FeatureLevels.SUPPORTED.highest();
+
+  private final CatalogReplica replica = new CatalogReplica(_ -> {});
+  private OptionalInt ofStrangers = OptionalInt.empty();
+  private final FirstLevel level =
+      new FirstLevel(replica, () -> ofStrangers, to -> commit(new CatalogRecord.LevelRaised(to)));
+
+  private void commit(CatalogRecord record) {
+    var batch = new RecordBatch(replica.position(), List.of(record));
+    assertThat(replica.apply(Format.encode(new LogEntry.Planned(batch)))).isTrue();
+  }
+
+  @Test
+  void aNewClusterTakesTheHighest() {
+    level.beforeOwnProcess();
+    assertThat(replica.level()).isEqualTo(HIGHEST);
+  }
+
+  @Test
+  void oneThatReplacesAnotherKeepsItsLevelThoughANodeRestarts() {
+    ofStrangers = OptionalInt.of(LOWEST);
+    level.heardStranger();
+    level.beforeOwnProcess();
+    assertThat(replica.level()).isEqualTo(LOWEST);
+
+    ofStrangers = OptionalInt.of(HIGHEST);
+    level.heardStranger();
+    assertThat(replica.level()).isEqualTo(HIGHEST);
+  }
+
+  @Test
+  void oneThatIsInUseIsLeftToTheOperator() {
+    commit(new CatalogRecord.LevelRaised(LOWEST));
+    commit(new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+    level.beforeOwnProcess();
+    assertThat(replica.level()).isEqualTo(LOWEST);
+  }
+}
