@@ -119,7 +119,8 @@ final class ImportCommand implements Callable<Integer> {
     var roomRefusals = new AtomicLong();
     Consumer<Setback> count =
         setback -> {
-          if (setback.failure() instanceof TidemarkException e && e.code() == ErrorCode.NO_ROOM) {
+          TidemarkException failure = setback.failure();
+          if (failure != null && failure.code() == ErrorCode.NO_ROOM) {
             roomRefusals.incrementAndGet();
           }
         };
