@@ -18,3 +18,5 @@
 **Tests.** In `ImportErasureTest`, `norDoAllTheOtherRows` has one row of 1,101 that leaves the field out, and `aFirstValueThatArrivesAfterTheLookUpIsKept` lets another feed overtake the batch in a proxy. The four tests after it do so for what the second fix left.
 
 **Cost.** A feed that drops optional keys needs `--clear`, or nulls. With `--clear`, each batch costs a status call. 200,000 rows of 30 words took a node 4.9 and 9.6 CPU-seconds as whole rows, and 26 and 32 as upserts. They settled after 41 and 43 s, against 39 and 54. These are two runs each, on a very busy machine.
+
+A later measure had 50,000 rows of uneven length, in three alternating rounds of a first and a second import, on a busy machine. Whole rows took 5.1 to 7.6 s, and upserts 8.3 to 10.5. Once warm, the node spent 0.5 CPU-seconds against 4.0 to 5.7. Just after the import, the collection took 14 MB against 24 to 48.
