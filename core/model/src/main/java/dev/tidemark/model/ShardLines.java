@@ -1,5 +1,6 @@
 package dev.tidemark.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 
 /**
@@ -9,9 +10,24 @@ import java.util.Arrays;
  * @param rows all its lines
  * @param edits those with a revision or a condition, and the patches
  * @param patches those from which a copy may have to build a whole row, which no column patch is
+ * @param excess how much more than {@link #MOST_PER_BYTE} allows a copy may take for them
  */
 @SuppressWarnings("ArrayRecordComponent") // It compares its bytes itself.
-public record ShardLines(int shard, byte[] bytes, int rows, int deletes, int edits, int patches) {
+public record ShardLines(
+    int shard,
+    byte[] bytes,
+    int rows,
+    int deletes,
+    int edits,
+    int patches,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long excess) {
+  /** Lines are charged this for each byte, until they are built. Most need far less. */
+  public static final int MOST_PER_BYTE = 20;
+
+  public ShardLines(int shard, byte[] bytes, int rows, int deletes, int edits, int patches) {
+    this(shard, bytes, rows, deletes, edits, patches, 0);
+  }
+
   /** The length of its longest line. */
   int longest() {
     if (rows == 1) {

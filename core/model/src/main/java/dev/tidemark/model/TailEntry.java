@@ -34,6 +34,7 @@ public record TailEntry(
   public long chargeOf(ShardLines some) {
     return HEADER_BYTES
         + (long) CHARGE_PER_BYTE * some.bytes().length
+        + some.excess()
         + patchCharge * some.patches();
   }
 

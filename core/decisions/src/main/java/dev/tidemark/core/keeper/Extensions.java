@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One open slice's <em>extensions</em>: snapshots of it with some length of the tail on top. Any
  * length that the node holds can be built, from the longest below it, so they are only a cache. The
- * longest stays, and another until searches have moved on.
+ * longest of a base that is not superseded stays, and any other until searches have moved on.
  *
  * <p>A length is built when a search asks for it, when the node has {@link TailWork time to spare},
  * or when more is unbuilt than a search should pay for or the node has room for. In the first two
@@ -68,6 +68,12 @@ final class Extensions<S> implements SliceOwner<S> {
 
   private long reportedAtMs = Long.MIN_VALUE;
 
+  /** Whether a search has come since the last tick. */
+  private volatile boolean searched = true;
+
+  /** When a superseded base was last seen to be searched. */
+  private long usedAtMs;
+
   Extensions(LocalTail<S> tail, PinnedSnapshot<S> base) {
     this.tail = tail;
     this.base = base;
@@ -78,6 +84,9 @@ final class Extensions<S> implements SliceOwner<S> {
 
   /** The snapshot that has exactly this length, if one is open. Any thread may call it. */
   @Nullable PinnedSnapshot<S> at(long length) {
+    if (!searched) {
+      searched = true;
+    }
     for (PinnedSnapshot<S> each : open) {
       if (each.length <= length && length <= each.reach) {
         return each;
@@ -243,6 +252,7 @@ final class Extensions<S> implements SliceOwner<S> {
   /** Lets go of what is no longer in use. Says whether it needs another tick. */
   boolean tick(long nowMs) {
     dropIf(each -> each != longest() && each.reach < tail.servedAtLastTick());
+    boolean lingers = dropIfUnused(nowMs);
     wanted
         .values()
         .removeIf(
@@ -253,7 +263,33 @@ final class Extensions<S> implements SliceOwner<S> {
               }
               return late;
             });
-    return isUnreported() || open.size() > 2 || !wanted.isEmpty() || retryAtMs != Long.MIN_VALUE;
+    return lingers
+        || isUnreported()
+        || open.size() > 2
+        || !wanted.isEmpty()
+        || retryAtMs != Long.MIN_VALUE;
+  }
+
+  /**
+   * The planner keeps no room for what was built on a superseded base. While a dead node pinned
+   * one, that took a third of the other copy's node, and saved writes waited for it ({@code
+   * LocalTailTest}).
+   *
+   * @return whether any is left to be dropped later
+   */
+  private boolean dropIfUnused(long nowMs) {
+    if (base.lastLength == Long.MAX_VALUE) {
+      searched = true;
+      return false;
+    }
+    if (searched || opening != null) {
+      searched = false;
+      usedAtMs = nowMs;
+    } else if (nowMs - usedAtMs >= Timing.LAG_MS || !tail.hasAmpleRoom()) {
+      dropIf(_ -> true);
+      unbuilt = -1;
+    }
+    return open.size() > 1;
   }
 
   /** Forgets every entry past a length. */

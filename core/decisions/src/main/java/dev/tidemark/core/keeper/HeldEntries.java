@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tail entries that a node has of one collection, charged to its budget. They are in one run,
  * unless the node's shards have just changed: slices then read the old run until the new has caught
- * up.
+ * up. An old base that is still pinned has a run of its own too.
  */
 final class HeldEntries {
   /** All that some shards have above {@code after}, up to {@code received}. */
@@ -33,6 +33,20 @@ final class HeldEntries {
       this.after = after;
       received = after;
       held = after;
+    }
+
+    /** Ends at {@code end}, and returns a run of what it had above {@code restAfter}. */
+    Run split(long end, long restAfter) {
+      var rest = new Run(shards, restAfter);
+      rest.entries = TailEntries.of(entries.after(restAfter));
+      rest.received = received;
+      rest.held = Math.max(held, restAfter);
+      entries = TailEntries.of(entries.between(0, end));
+      received = end;
+      held = Math.min(held, end);
+      rest.charged = Math.max(0, charged - entries.heapBytes());
+      charged -= rest.charged;
+      return rest;
     }
 
     boolean serves(PinnedSnapshot<?> base) {
@@ -90,6 +104,39 @@ final class HeldEntries {
         run.entries = TailEntries.of(run.entries.after(run.after));
       }
     }
+    if (bases.size() > 1 && !runs.isEmpty()) {
+      dropBetween(bases);
+    }
+  }
+
+  /**
+   * Lets go of what came after an old base's last length, and a later base has flushed. While a
+   * dead node pinned one base, the other copy kept every later write and filled up ({@code
+   * LocalTailTest}).
+   */
+  private void dropBetween(Collection<? extends PinnedSnapshot<?>> bases) {
+    while (true) {
+      Run run = runs.getLast();
+      long read = readThrough(run.after, bases);
+      long next = Long.MAX_VALUE;
+      for (PinnedSnapshot<?> base : bases) {
+        long flushed = base.version.tail().flushed();
+        next = flushed > read ? Math.min(next, flushed) : next;
+      }
+      if (next > run.received) {
+        return;
+      }
+      runs.add(run.split(read, next));
+    }
+  }
+
+  /** How far some base or other can be asked for each entry above {@code after}. */
+  private static long readThrough(long after, Collection<? extends PinnedSnapshot<?>> bases) {
+    long read = after;
+    for (PinnedSnapshot<?> base : bases) {
+      read = base.version.tail().flushed() <= read ? Math.max(read, base.lastLength) : read;
+    }
+    return read == after || read == Long.MAX_VALUE ? read : readThrough(read, bases);
   }
 
   void clear() {

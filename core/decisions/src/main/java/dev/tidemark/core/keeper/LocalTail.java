@@ -124,6 +124,12 @@ final class LocalTail<S> {
       entries.clear();
     }
     served = Math.max(served, now.length());
+    for (PinnedSnapshot<S> each : snapshots.assigned()) {
+      each.lastLength =
+          each.purpose == Purpose.SUPERSEDED && each.version.number() < base
+              ? Math.min(each.lastLength, Math.max(served, each.version.tail().through()))
+              : Long.MAX_VALUE;
+    }
     if (wentBack || served > 0 || entries.received() > 0) {
       wake();
     }

@@ -92,6 +92,9 @@ public final class PinnedSnapshot<S> {
 
   volatile long reach;
 
+  /** No version has a longer tail on this base. That is known once it is superseded. */
+  long lastLength = Long.MAX_VALUE;
+
   /** Whether a search has asked for it to be opened. */
   boolean awaited;
 

@@ -1,13 +1,15 @@
 package dev.tidemark.core.protocol;
 
+import dev.tidemark.model.ShardLines;
+
 /**
  * What the planner and the nodes agree on about the memory of tails. A flush must pass through a
  * node's slot, which is a fiftieth of its budget. Its output may take half of that. The other half
  * is for a copy to build the rest of the part that the flush ends in.
  */
 public final class TailSizes {
-  /** Chinese text whose words all differ takes fifteen times its length. */
-  public static final int MOST_PER_BYTE = 20;
+  /** Lines that may take more say so themselves. */
+  public static final int MOST_PER_BYTE = ShardLines.MOST_PER_BYTE;
 
   private static final int PARTS_IN_A_BUDGET = 100;
   private static final long LARGEST_PART_BYTES = 512 << 10;

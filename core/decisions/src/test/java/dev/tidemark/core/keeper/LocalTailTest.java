@@ -14,6 +14,7 @@ import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.Version;
 import java.util.List;
 import java.util.stream.Stream;
@@ -126,6 +127,41 @@ class LocalTailTest {
     assertThat(node.decided()).isEqualTo("open 1");
     node.opened();
     assertThat(reportedReadable()).isEqualTo(4);
+  }
+
+  @Test
+  void aPinnedBaseKeepsItsOwnEntriesAndNoLaterOnes() {
+    node.opened();
+    var lines = List.of(new ShardLines(0, new byte[1 << 20], 1, 0, 0, 0));
+    for (long flushed = 2; flushed < 40; flushed++) {
+      Version plain = Script.version(flushed + 1, "a");
+      assign(
+          plain.with(TailSpan.at(flushed)), new Served(flushed + 1, flushed + 1, flushed, flushed));
+      var entry = new TailEntry(flushed + 1, 0, 0, 0, lines);
+      var news = new TailNews.Entries("shop", flushed, flushed + 1, List.of(entry), false);
+      node.receive(
+          new ToPeer.Command(
+              node.session, node.sequence++, List.of(), List.of(), List.of(), null, List.of(news)));
+      node.settle();
+    }
+
+    assertThat(node.keeper.memory().residentBytes()).isBetween(1L << 20, 3L << 20);
+    assertThat(holdsTheEntry()).isTrue();
+    assertThat(node.keeper.holds("shop", List.of(Script.slice(1)), 20)).isFalse();
+  }
+
+  @Test
+  void whatWasBuiltOnAPinnedBaseGoesOnceNoSearchReadsIt() {
+    node.opened();
+    assign(BASE, LONGER);
+    assign(Script.version(3, "a").with(TailSpan.at(2)), new Served(3, 3, 2, 2));
+    node.opened();
+    node.decided();
+
+    node.pass(2 * Timing.LAG_MS);
+
+    assertThat(node.decided()).isEqualTo("close 1");
+    assertThat(holdsTheEntry()).isTrue();
   }
 
   private long reportedReadable() {

@@ -4,8 +4,15 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.CallRules;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.Session;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
@@ -13,6 +20,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.status.CollectionStatus.CopyState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,18 +62,107 @@ class RoomCheckTest {
   }
 
   @Test
+  void aMergeThatAnEarlierReleaseSavedWithoutRoomIsMergedAgain() {
+    rig.nodes.get("n1").silent = true;
+    rig.planner.disconnected("n1");
+    rig.pass(5_000);
+    for (int seal = 0; seal < 3; seal++) {
+      rig.write("shop", 1_000);
+    }
+    List<Long> inputs =
+        rig.state("shop").sealsBehindNext().stream()
+            .flatMap(seal -> seal.segments().stream())
+            .map(Segment::id)
+            .toList();
+    StoredObject text = rig.content("shop", ShardSet.of(0), 10, 1_000 * MB).rows();
+    var grown =
+        new Change.Fold(inputs, List.of(new Content(ShardSet.of(0), 10, 0, text, List.of(), 10)));
+    Rig next = leadAfter(CallRules.saved(rig.state("shop").spec(), rig.submit("shop", grown)));
+
+    var worker = new FakeWorker(next);
+    next.files = rig.files;
+    List<Job.Fold> merges = List.of();
+    for (int second = 0; second < 20 && merges.isEmpty(); second++) {
+      worker.finish();
+      merges = worker.work(1_000, Job.Fold.class);
+    }
+    Job.Fold again = merges.getFirst();
+    var rows = List.of(next.content("shop", ShardSet.of(0), 10, MB));
+    next.call(
+        next.submit(
+            "shop", new Change.Fold(again.inputs().stream().map(Segment::id).toList(), rows)));
+    next.pass(1_000);
+
+    assertThat(next.state("shop").waiting()).isEmpty();
+  }
+
+  @Test
+  void aNewCopyNeedsRoomForThePatchedRowsThatOthersHaveBuilt() {
+    rig.write("shop", 10 * MB);
+    FakeNode first = rig.nodes.get("n1");
+    first.patchedBytes = 200 * MB;
+    first.touchAll();
+    rig.report(first);
+    rig.addNodes(1, 300 * MB);
+
+    rig.call(new Call.SetCopies("shop", 2));
+    rig.pass(1_000);
+
+    assertThat(rig.status("shop").placement())
+        .noneMatch(
+            copy ->
+                copy.node().equals("n2")
+                    && copy.shards().size() > 15
+                    && copy.state() == CopyState.IN_SYNC);
+  }
+
+  @Test
+  @KnownBug(id = "ROOM-3", fails = "a job that stores the patched rows")
+  void aRollbackThatAnEarlierReleaseSavedWithoutRoomIsCompactedUntilItFits() {
+    rollBackPatchesAndFillTheNode();
+    Rig next = leadAfter(new CatalogRecord.RolledBack("shop", "patched"), 0);
+    next.planner.connected("n1");
+    var node = new FakeNode("n1");
+    node.neverOpensNextOf.add("shop");
+    StoredObject patches = next.state("shop").opening().objects().getLast();
+    node.troubles = List.of(new ReplicaReport.Trouble(patches, false, "no room", 200 * MB));
+    next.nodes.put("n1", node);
+    next.planner.receive(
+        "n1", new FromPeer.Hello(next.log.node("n1").orElseThrow().info(), 1, Session.NONE, false));
+
+    assertThat(new FakeWorker(next).work(30_000, Job.class))
+        .as("a job that stores the patched rows")
+        .anyMatch(job -> job.toString().contains(patches.file() + ","));
+  }
+
+  private Rig leadAfter(CatalogRecord record) {
+    return leadAfter(record, 1);
+  }
+
+  private Rig leadAfter(CatalogRecord record, int nodes) {
+    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(record)));
+    var next = new Rig(rig.log);
+    next.addNodes(nodes, 1_000 * MB);
+    return next;
+  }
+
+  @Test
   void aRollbackNeedsRoomForTheRowsThatItsPatchesGive() {
+    rollBackPatchesAndFillTheNode();
+
+    assertThat(refusalsOf(new Call.Rollback("shop", "patched"))).containsExactly(ErrorCode.NO_ROOM);
+
+    rig.restart("n1", 2_000 * MB);
+    assertThat(refusalsOf(new Call.Rollback("shop", "patched"))).isEmpty();
+  }
+
+  private void rollBackPatchesAndFillTheNode() {
     rig.write("shop", 10 * MB);
     assertThat(refusalsOf(new Call.SetCheckpoint("shop", "plain", true))).isEmpty();
     rig.call(rig.submit("shop", rig.patches("shop", 2_000)));
     assertThat(refusalsOf(new Call.SetCheckpoint("shop", "patched", true))).isEmpty();
     assertThat(refusalsOf(new Call.Rollback("shop", "plain"))).isEmpty();
     rig.write("other", 13 * MB);
-
-    assertThat(refusalsOf(new Call.Rollback("shop", "patched"))).containsExactly(ErrorCode.NO_ROOM);
-
-    rig.restart("n1", 2_000 * MB);
-    assertThat(refusalsOf(new Call.Rollback("shop", "patched"))).isEmpty();
   }
 
   @Test

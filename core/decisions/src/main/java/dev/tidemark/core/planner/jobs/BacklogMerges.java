@@ -32,6 +32,9 @@ public final class BacklogMerges {
   /** The last seal of the last run whose merged form found no room. */
   private long refusedThrough;
 
+  /** The same of the last run that was merged, whether or not that found room. */
+  private long triedThrough;
+
   BacklogMerges(ReplicaSet collection, Reservations reservations) {
     this.collection = collection;
     this.reservations = reservations;
@@ -56,6 +59,7 @@ public final class BacklogMerges {
     List<Content> inputs =
         run.stream().flatMap(seal -> seal.segments().stream()).map(Segment::content).toList();
     String lack = room.tryAdmitMerge(inputs, merge.outputs());
+    triedThrough = Math.max(triedThrough, run.getLast().number());
     if (lack != null) {
       refusedThrough = run.getLast().number();
       throw new TidemarkException(
@@ -88,8 +92,11 @@ public final class BacklogMerges {
               && collection.state().next() == null
               && reservations.staged().isEmpty()
               && Objects.requireNonNull(reservations.shortage()).waitedMs() >= AFTER_MS;
-      List<Waiting.Seal> run = stuck ? firstRun(seals, buildableBytes) : List.of();
-      return run.isEmpty() || run.getLast().number() == refusedThrough ? List.of() : run;
+      if (!stuck) {
+        return List.of();
+      }
+      List<Waiting.Seal> run = firstRun(seals, buildableBytes);
+      return run.isEmpty() || run.getLast().number() == refusedThrough ? mergedEarlier(seals) : run;
     }
     if (seals.size() < BACKLOG) {
       return List.of();
@@ -105,6 +112,23 @@ public final class BacklogMerges {
     return small.size() >= BACKLOG && collection.waitedMs(small.getFirst()) >= AFTER_MS
         ? firstRun(small, Math.min(buildableBytes, rules.maxSegmentBytes()))
         : List.of();
+  }
+
+  /**
+   * A seal that an earlier leader merged, and that may shrink if it is merged again. Before 0.6.0 a
+   * merge kept each patched row as text, and was saved whether or not it fitted ({@code
+   * RoomCheckTest}).
+   */
+  private List<Waiting.Seal> mergedEarlier(List<Waiting.Seal> seals) {
+    return seals.stream()
+        .filter(seal -> seal.number() > triedThrough && !collection.isDraft())
+        .filter(
+            seal ->
+                seal.segments().stream()
+                    .anyMatch(
+                        it -> it.origin() == Segment.Origin.FOLD && it.content().editCount() > 0))
+        .limit(1)
+        .toList();
   }
 
   /** The first run of two or more seals whose rows and indexes are at most so long. */

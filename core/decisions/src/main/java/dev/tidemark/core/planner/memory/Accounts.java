@@ -56,10 +56,14 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
     List<Waiting> replacements = reservations.reservedReplacements();
     List<Waiting.Seal> ahead = reservations.reservedSeals();
     KeptShards keptShards = KeptShards.of(collection);
+    boolean anyPatched = false;
+    for (ReplicaState each : collection.replicas()) {
+      anyPatched |= Footprint.patched(each) > 0;
+    }
     for (ReplicaState replica : replicas) {
       ShardSet active = replica.activeShards();
       ShardSet kept = keptShards.on(replica);
-      long patched = Footprint.patched(replica);
+      long patched = anyPatched ? footprint.patched(replica, active) : 0;
       long steady =
           footprint.steady(active, ahead, replacements) + (active.isEmpty() ? 0 : patched);
       long patchRoom = kept.isEmpty() ? 0 : footprint.patchRoom(patched, kept);

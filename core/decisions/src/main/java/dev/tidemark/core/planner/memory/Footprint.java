@@ -345,6 +345,17 @@ public final class Footprint {
     return replica.patchedBytes();
   }
 
+  /**
+   * The same once it serves these shards, going by the copies that do. A move or a repair otherwise
+   * began on a node that had room only for the objects ({@code RoomCheckTest}).
+   */
+  long patched(ReplicaState replica, ShardSet shards) {
+    if (collection.isDraft() || replica.shardsWhere(ReplicaState::isInSync).containsAll(shards)) {
+      return patched(replica);
+    }
+    return Math.max(patched(replica), builtFor(collection, shards).orElse(0));
+  }
+
   /** About what the deletes take that a replica has, or is to load. */
   static long deletes(ReplicaState replica) {
     CollectionState state = replica.collection().state();
@@ -420,7 +431,7 @@ public final class Footprint {
   }
 
   /** What copies in sync have built from the patches of some shards, if they have all of those. */
-  static OptionalLong builtFor(ReplicaSet collection, ShardSet shards) {
+  private static OptionalLong builtFor(ReplicaSet collection, ShardSet shards) {
     long bytes = 0;
     ShardSet left = shards;
     for (Copy copy : collection.inSync()) {

@@ -159,7 +159,7 @@ public final class Ledger {
    * otherwise filled that room for good during a restart ({@code WakeRoomTest}).
    */
   boolean mayRefuse(Intake intake) {
-    return WriteAdmission.counts(node) || (wakeRoom > 0 && intake.mayStay() && !node.isDraining());
+    return WriteAdmission.counts(node) || (wakeRoom > 0 && intake.mayStay());
   }
 
   /**

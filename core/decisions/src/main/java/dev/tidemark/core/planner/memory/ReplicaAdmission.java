@@ -190,7 +190,7 @@ public final class ReplicaAdmission {
     Footprint footprint = reservations.footprint();
     long growth =
         footprint.steady(shards, reservations.reservedSeals(), reservations.reservedReplacements())
-            + Math.max(Footprint.patched(replica), patchedBefore(replica))
+            + Math.max(footprint.patched(replica, shards), patchedBefore(replica))
             - replica.share().steady();
     boolean keptAndResident =
         line == Ledger.Line.BUDGET

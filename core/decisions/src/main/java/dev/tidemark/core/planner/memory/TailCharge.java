@@ -139,10 +139,19 @@ public final class TailCharge {
     return sum;
   }
 
+  /** The most that an entry's rows could take of a whole copy. */
+  public static long most(TailEntry entry, CollectionSpec spec) {
+    return most(Totals.NONE.plus(entry, spec.allShards()), spec);
+  }
+
   private long most(Totals lines) {
+    return most(lines, spec());
+  }
+
+  private static long most(Totals lines, CollectionSpec spec) {
     return lines.charge()
         + (TailSizes.MOST_PER_BYTE - TailEntry.CHARGE_PER_BYTE) * lines.lineBytes()
-        + MOST_PER_FIELD * lines.valueRows() * spec().fields().size();
+        + MOST_PER_FIELD * lines.valueRows() * spec.fields().size();
   }
 
   private long withSegment(long rows) {

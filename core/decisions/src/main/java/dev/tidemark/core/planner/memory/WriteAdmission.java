@@ -102,6 +102,10 @@ public final class WriteAdmission {
     List<RoomCheck.Lack> lacks = room.lacks(growthBy(contents, intake));
     if (!lacks.isEmpty()) {
       onNodes(lacks).forEach(lack -> lack.ledger().refused(lack.bytes(), intake));
+      if (isOnDemand() && intake != Intake.ROWS) {
+        // While it is awake, only this has it compact the little waste that deletes have made.
+        collection.replicas().forEach(replica -> ledgers.of(replica.node()).refusedDeletes());
+      }
       remember(keys, demandOf(contents), intake);
       throw new TidemarkException(
           ErrorCode.NO_ROOM,

@@ -1,0 +1,102 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Residency;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Writers never stop offering rows to full nodes, beside deletes, searches, restarts, drains,
+ * rollbacks and changes of leader. After each step the log alone must show room for any one sleeper
+ * beside what stays in memory, and in the end all that was acknowledged must be served.
+ */
+class AcknowledgedTest extends Script {
+  private static final long BUDGET = 20 * MB;
+  private static final long ROW = 20_000;
+  private static final List<String> SLEEPERS = List.of("a", "b");
+  private static final List<String> ALL = List.of(SHOP, "a", "b");
+
+  private int ids;
+
+  /** The property {@code sim.seeds} asks for more. */
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("sim.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void allThatWasAcknowledgedCanLoadOrWake(long seed) {
+    var dice = new Dice(seed);
+    sim.client.appends = true;
+    cluster(2, BUDGET);
+    collection(SHOP, 4, 2, 0);
+    for (String name : SLEEPERS) {
+      sim.call(new Call.Create(Client.spec(name, 1, 1).withResidency(Residency.ON_DEMAND), 0));
+    }
+    keepSearching(1_000, ALL.toArray(String[]::new));
+
+    for (int step = 0; step < 300; step++) {
+      act(dice, dice.pick(ALL), dice.pick(sim.nodes));
+      run(dice.between(10, 300));
+      for (String name : SLEEPERS) {
+        assertThat(rowBytes(SHOP) + rowBytes(name))
+            .as("%s at step %d", name, step)
+            .isLessThanOrEqualTo(BUDGET * 96 / 100);
+      }
+    }
+
+    assertThat(sim.tally.refusedWrites).isPositive();
+    run(10 * SECOND);
+    sim.clock.repeat(() -> 500, sim.convergence::endDrains);
+    settle();
+  }
+
+  private void act(Dice dice, String name, SimNode node) {
+    switch (dice.between(0, 24)) {
+      case 0 -> restart(node, dice.between(1_000, 9_000));
+      case 1 -> sim.client.order(new Call.Drain(node.name, dice.chance(0.3)));
+      case 2 -> failOver();
+      case 3 -> order(new Call.SetCheckpoint(name, "good" + dice.between(0, 3), true));
+      case 4 -> order(new Call.Rollback(name, "good" + dice.between(0, 3)));
+      case 5, 6 -> sim.client.write(name, sim.client.rows(newIds(100), Row.BYTES, true));
+      default -> write(name, newIds(dice.pick(List.of(1, 3, 20, 40))), ROW);
+    }
+  }
+
+  private void restart(SimNode node, long afterMs) {
+    if (node.up()) {
+      node.kill();
+      sim.clock.after(afterMs, node::start);
+    }
+  }
+
+  private void order(Call<?> call) {
+    var guarded = new Call.Guarded<>(call, "key-" + sim.nextId(), sim.log.catalog.token());
+    sim.client.call(guarded, _ -> {}, _ -> {});
+  }
+
+  private IntStream newIds(int count) {
+    ids += count;
+    return IntStream.range(ids - count, ids);
+  }
+
+  /** No row is ever replaced or deleted, so no compaction can free any of this. */
+  private long rowBytes(String name) {
+    CollectionState state = sim.state(name);
+    return Row.BYTES
+        * SavedRows.of(state).pieces().stream()
+            .mapToLong(
+                piece ->
+                    (long) (piece.content().rowCount() - piece.content().deleteCount())
+                        * piece.shards().size()
+                        / piece.content().shards().size())
+            .sum();
+  }
+}
