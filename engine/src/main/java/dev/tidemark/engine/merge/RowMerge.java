@@ -26,6 +26,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
+import dev.tidemark.model.TailEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -49,11 +50,14 @@ public final class RowMerge {
     void accept(SealedRow row, long bytes) throws IOException;
   }
 
+  private record CutPart(StoredObject lines, ShardSet shards) {}
+
   private final Engine engine;
   private final BuildRules rules;
   private final ObjectSource source;
   private final RowParser parser;
   private final Map<StoredObject, RowTable> tables = new HashMap<>();
+  private final Map<CutPart, List<RowTable>> cuts = new HashMap<>();
   private final IdentityHashMap<RowTable, Content> contents = new IdentityHashMap<>();
 
   public RowMerge(Engine engine, BuildRules rules, ObjectSource source) {
@@ -312,28 +316,31 @@ public final class RowMerge {
             .toList());
     var opened = new ArrayList<PieceRows>();
     for (Piece piece : needed) {
-      opened.add(
-          new PieceRows(
-              piece,
-              piece.isCut() ? tableOfCut(piece.content().rows()) : table(piece.content().rows())));
-      contents.put(opened.getLast().table(), piece.content());
+      StoredObject rows = piece.content().rows();
+      for (RowTable table :
+          piece.isCut() ? tablesOfCut(new CutPart(rows, piece.shards())) : List.of(table(rows))) {
+        opened.add(new PieceRows(piece, table));
+        contents.put(table, piece.content());
+      }
     }
     return opened;
   }
 
-  private RowTable tableOfCut(StoredObject lines) throws IOException {
-    RowTable table = tables.get(lines);
-    if (table == null) {
-      List<SealedRow> rows =
-          TailRows.of(
-              engine,
-              rules.spec(),
-              TailCut.entries(source.readIntact(lines)),
-              rules.keepsDeletes());
-      table = engine.readRows(rules.spec(), ByteBuffer.wrap(engine.writeRows(rules.spec(), rows)));
-      tables.put(lines, table);
+  /** One for each of its {@linkplain TailRows#runsOf runs}, as if each had been flushed. */
+  private List<RowTable> tablesOfCut(CutPart part) throws IOException {
+    List<RowTable> built = cuts.get(part);
+    if (built == null) {
+      built = new ArrayList<>();
+      List<TailEntry> entries =
+          TailEntry.cutTo(part.shards(), TailCut.entries(source.readIntact(part.lines())));
+      for (List<TailEntry> run : TailRows.runsOf(rules.spec(), entries)) {
+        List<SealedRow> rows = TailRows.of(engine, rules.spec(), run, rules.keepsDeletes());
+        built.add(
+            engine.readRows(rules.spec(), ByteBuffer.wrap(engine.writeRows(rules.spec(), rows))));
+      }
+      cuts.put(part, built);
     }
-    return table;
+    return built;
   }
 
   private RowTable table(StoredObject object) throws IOException {

@@ -24,6 +24,8 @@ import java.util.TreeMap;
 
 /** Turns a small write into the lines of a tail entry, and entries into the rows of a segment. */
 public final class TailRows {
+  private static final long RUN_BYTES = 4 << 20;
+
   /** One line, and where it is. */
   private record Line(TailEntry entry, ShardLines among, int start, int end, Row row) {
     /** A patch that is compact already is not printed again. */
@@ -80,6 +82,26 @@ public final class TailRows {
     ShardLines of(int shard) {
       return new ShardLines(shard, bytes.toByteArray(), rows, deletes, edits, patches);
     }
+  }
+
+  /**
+   * Parts entries into runs that are small enough to be parsed at once. A cut of a whole tail took
+   * more than a worker's heap, at every attempt ({@code JobTest}).
+   */
+  public static List<List<TailEntry>> runsOf(CollectionSpec spec, List<TailEntry> entries) {
+    var runs = new ArrayList<List<TailEntry>>();
+    long left = 0;
+    for (TailEntry entry : entries) {
+      // A parsed row has a place for every field, however few it fills.
+      long bytes = Math.max(entry.heapBytes(), (long) entry.rows() * spec.fields().size());
+      if (runs.isEmpty() || bytes > left) {
+        runs.add(new ArrayList<>());
+        left = RUN_BYTES;
+      }
+      runs.getLast().add(entry);
+      left -= bytes;
+    }
+    return runs;
   }
 
   /** One row for each id, in {@link SealedRow#ORDER} and with the number of its last write. */

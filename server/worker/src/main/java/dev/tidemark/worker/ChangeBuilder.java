@@ -10,6 +10,7 @@ import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SegmentBuilder;
 import dev.tidemark.engine.replay.CarriedRows;
+import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
@@ -19,6 +20,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.cache.ObjectCache;
@@ -186,7 +188,21 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Flush flush(Job.Flush job) throws IOException {
-    return job.merge() == null ? flushAlone(job) : merge(job, job.merge());
+    if (job.merge() != null) {
+      return merge(job, job.merge());
+    }
+    List<List<TailEntry>> runs = TailRows.runsOf(job.rules().spec(), job.entries());
+    return job.cut() == null || runs.size() == 1 ? flushAlone(job) : flushInRuns(job, runs);
+  }
+
+  /** A cut is replaced whole, by the segments that a flush of each run would have given. */
+  private Change.Flush flushInRuns(Job.Flush job, List<List<TailEntry>> runs) throws IOException {
+    var outputs = new ArrayList<Content>();
+    for (List<TailEntry> run : runs) {
+      List<BuiltSegment> built = new SegmentBuilder(engine, job.rules()).flush(run);
+      outputs.addAll(uploader.uploadSeal(refresh.apply(job.rules()), built));
+    }
+    return job.changeOf(outputs);
   }
 
   /** Its outputs share a file, since the next merge replaces them together. */

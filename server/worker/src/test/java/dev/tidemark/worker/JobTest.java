@@ -148,6 +148,58 @@ class JobTest extends WorkerFixture {
   }
 
   @Test
+  void aLongCutIsBuiltInRunsThatEachKeepTheirRows() throws Exception {
+    BuildRules rules = coordinator.rules;
+    List<TailEntry> entries = rewritesOfTheSameRows();
+    int runs = TailRows.runsOf(rules.spec(), entries).size();
+
+    var flush = (Change.Flush) run(new Job.Flush(rules, entries, "cut"));
+
+    assertThat(runs).isGreaterThan(2);
+    assertThat(flush.last()).isEqualTo(entries.getLast().change());
+    assertThat(flush.outputs().stream().mapToInt(Content::rowCount).sum()).isEqualTo(2_000 * runs);
+    assertSavedObjectsAreReadable();
+
+    // The catalog gives them all one change, so only their rows' own numbers order them.
+    var pieces = new ArrayList<Piece>();
+    for (Content each : flush.outputs().reversed()) {
+      pieces.add(
+          Piece.whole(new Segment(pieces.size() + 1L, flush.last(), Segment.Origin.GATHER, each)));
+    }
+    assertThat(liveRowsOf(pieces)).isEqualTo(1_999);
+  }
+
+  @Test
+  void aLongCutIsConvertedShardByShardToTheLastWriteOfEachId() throws Exception {
+    CollectionSpec spec = coordinator.rules.spec();
+    List<Piece> cut = List.of(TailCut.of(spec.id(), 1, rewritesOfTheSameRows()));
+
+    int live = 0;
+    for (int shard = 0; shard < spec.shards(); shard++) {
+      live += liveRowsOf(Piece.cutTo(ShardSet.of(shard), cut));
+    }
+    assertThat(live).isEqualTo(1_999);
+  }
+
+  /** About 10 MB of writes of 2,000 rows, and then the delete of one. */
+  private List<TailEntry> rewritesOfTheSameRows() {
+    CollectionSpec spec = coordinator.rules.spec();
+    var entries = new ArrayList<TailEntry>();
+    for (int change = 1; change <= 100; change++) {
+      byte[] body =
+          change < 100 ? rows(0, 2_000) : "{\"id\": \"r0\", \"_delete\": true}".getBytes(UTF_8);
+      entries.add(new TailEntry(change, 0, 0, 0, TailRows.check(Engine.configured(), spec, body)));
+    }
+    return entries;
+  }
+
+  private int liveRowsOf(List<Piece> pieces) throws InterruptedException {
+    BuildRules rules = coordinator.rules;
+    var fold = (Change.Fold) run(new Job.Convert(rules, rules.spec(), pieces, true, false, null));
+    return fold.outputs().stream().mapToInt(each -> each.rowCount() - each.deleteCount()).sum();
+  }
+
+  @Test
   void aMergeLeavesOnlyTheLiveRowsOfSegmentsAndTail() throws Exception {
     seal(rows(0, 100));
     var merged = (Change.Flush) run(mergeOf(1 << 20));
