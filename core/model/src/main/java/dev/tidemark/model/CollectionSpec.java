@@ -64,7 +64,7 @@ public record CollectionSpec(
 
   public CollectionSpec {
     lost = lost == null ? List.of() : List.copyOf(lost); // Format 1 has none.
-    synonyms = synonyms == null ? List.of() : synonyms.stream().map(List::copyOf).toList();
+    synonyms = SynonymGroups.of(synonyms == null ? List.of() : synonyms);
     fields = FIELDS.intern(List.copyOf(fields));
     indexes = INDEXES.intern(Collections.unmodifiableMap(new TreeMap<>(indexes)));
   }

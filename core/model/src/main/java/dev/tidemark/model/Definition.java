@@ -11,6 +11,9 @@ import java.util.Map;
  */
 public record Definition(
     List<Field> fields, Map<String, IndexSettings> indexes, List<List<String>> synonyms) {
+  public Definition {
+    synonyms = SynonymGroups.of(synonyms);
+  }
 
   /** A strong digest of the index settings, by which a summary names those that it counted by. */
   public long indexesDigest() {

@@ -241,8 +241,7 @@ public final class FlatEngine implements Engine {
             SearchedSegments.summaryOf(pieces, objects),
             LazySharedTerms.none(),
             spec.synonyms(),
-            cache,
-            null);
+            cache);
     return new SearchedSegments(
         shards, vocabulary, SharedFacets.NONE, FlatLayers.over(segments, pieces, objects), dead);
   }

@@ -55,8 +55,7 @@ final class FlatSlice implements Slice {
             SearchedSegments.summaryOf(pieces, objects),
             (previous == null ? LazySharedTerms.none() : previous.vocabulary.shared).next(segments),
             spec.synonyms(),
-            cache,
-            previous == null ? null : previous.vocabulary);
+            cache);
     SharedFacets facets =
         (previous == null ? SharedFacets.NONE : previous.all.facets()).next(spec, segments);
     List<PieceRows> rows = segments.stream().map(OpenSegment::rows).toList();

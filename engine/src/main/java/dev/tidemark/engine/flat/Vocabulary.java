@@ -1,37 +1,42 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.analysis.Synonyms;
+import dev.tidemark.model.SynonymGroups;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a version knows of words, beside its segments' text indexes. */
 final class Vocabulary {
+  private static final Synonyms NO_SYNONYMS = new Synonyms(List.of());
+
+  private record SynonymsKey(SynonymGroups groups) {}
+
   final TermCounts table;
   final LazySharedTerms shared;
   final SearchCache cache;
-  private final List<List<String>> groups;
-
-  /** Made for the first query, since a long list would hold up the thread that opens a seal. */
-  private volatile @Nullable Synonyms synonyms;
+  private final SynonymGroups groups;
 
   Vocabulary(
-      TermCounts table,
-      LazySharedTerms shared,
-      List<List<String>> groups,
-      SearchCache cache,
-      @Nullable Vocabulary earlier) {
+      TermCounts table, LazySharedTerms shared, List<List<String>> groups, SearchCache cache) {
     this.table = table;
     this.shared = shared;
-    this.groups = groups;
+    this.groups = SynonymGroups.of(groups);
     this.cache = cache;
-    synonyms = earlier != null && earlier.groups.equals(groups) ? earlier.synonyms : null;
   }
 
+  /**
+   * Only the node's cache keeps them. When each collection kept its own, 250 tiny shops used up the
+   * heap ({@code VocabularyTest}).
+   */
   Synonyms synonyms() {
-    Synonyms made = synonyms;
+    if (groups.isEmpty()) {
+      return NO_SYNONYMS;
+    }
+
+    var key = new SynonymsKey(groups);
+    Synonyms made = cache.find(key, Synonyms.class);
     if (made == null) {
       made = new Synonyms(groups);
-      synonyms = made;
+      cache.keep(key, made, made.heapBytes() + groups.heapBytes());
     }
     return made;
   }

@@ -71,11 +71,7 @@ class SharedTermsTest {
       String word, boolean unfinished, String analyzer, TextIndex index, SharedTerms shared) {
     var vocabulary =
         new Vocabulary(
-            TermCounts.NONE,
-            new LazySharedTerms(List.of(), shared),
-            List.of(),
-            new SearchCache(),
-            null);
+            TermCounts.NONE, new LazySharedTerms(List.of(), shared), List.of(), new SearchCache());
     var found = new ArrayList<String>();
     new Variants(
             word,
