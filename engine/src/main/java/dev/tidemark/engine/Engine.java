@@ -3,6 +3,7 @@ package dev.tidemark.engine;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -73,6 +74,19 @@ public interface Engine {
   /** The same bytes, which may be in {@code scratch} and not on the heap. */
   default ByteBuffer writeRows(CollectionSpec spec, List<SealedRow> rows, Scratch scratch) {
     return ByteBuffer.wrap(writeRows(spec, rows));
+  }
+
+  /** The same engine for a cluster of this feature level, which may let it write newer formats. */
+  default Engine atLevel(int level) {
+    return this;
+  }
+
+  /**
+   * The most that a text adds to the length of a small index. An engine need not say if that is
+   * never over twelve times the text's own.
+   */
+  default long mostIndexBytes(IndexSettings.Text settings, String text) {
+    return 0;
   }
 
   /**

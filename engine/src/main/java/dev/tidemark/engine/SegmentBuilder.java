@@ -20,6 +20,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
@@ -215,6 +216,11 @@ public final class SegmentBuilder {
     var merge = new RowMerge(engine, rules, source);
     var cutter = cutter(true, merge, spanningLimit(), outputs);
     List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
+    if (after == 0 && deletes.isEmpty() && !DraftName.isDraft(spec.name())) {
+      merge.survivorsOfRun(pieces, cutter);
+      cutter.finish();
+      return;
+    }
     List<PieceRows> rows = merge.openInParts(earlier, FilterFold.shardsOf(deletes, pieces));
     merge.survivors(
         pieces,

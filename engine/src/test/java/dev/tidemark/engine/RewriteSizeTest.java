@@ -2,18 +2,23 @@ package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.flat.TightRows;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full node has no room for a rewrite that grows, however small its rows with revisions are. */
 class RewriteSizeTest extends EditingTest {
@@ -41,6 +46,35 @@ class RewriteSizeTest extends EditingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_700_000_000_000L, Long.MAX_VALUE - 2_000})
+  void revisionsOfDeletesCostTheOtherRowsNothing(long revision) throws IOException {
+    shelf.close();
+    shelf = new Shelf(shelf.engine.atLevel(FeatureLevels.SECOND), shelf.rules, folder);
+    write(lines(2_000, "'rev':1"));
+    compactAll();
+    long before = length();
+    write(everyTwentieth("'_delete':true", revision + 1));
+    compactAll();
+
+    assertThat(length()).isLessThan(before + 100 * 8);
+    write(everyTwentieth("'rev':2", revision));
+    assertThat(total()).as("after older writes").isEqualTo(1_900);
+    write(everyTwentieth("'rev':3", revision + 2));
+    compactAll();
+    assertThat(total()).as("after newer ones").isEqualTo(2_000);
+  }
+
+  private static String[] everyTwentieth(String fields, long firstRevision) {
+    return IntStream.range(0, 100)
+        .mapToObj(n -> "{'id':'%d',%s,'_revision':%d}".formatted(20 * n, fields, firstRevision + n))
+        .toArray(String[]::new);
+  }
+
+  private long total() {
+    return shelf.search(shelf.slice(), SearchRequest.builder().build()).total();
+  }
+
   @Test
   void aDeleteByALongListTakesThatListOnce() {
     String list =
@@ -50,6 +84,21 @@ class RewriteSizeTest extends EditingTest {
     write(lines(800, "'_delete':true,'_if':[{'field':'rev','in':[" + list + "]}]"));
 
     assertThat(length()).isLessThan(2L * list.length());
+  }
+
+  @Test
+  void aMergeOfRowsAndTheirPatchesHasJustTheRows() throws IOException {
+    write("{'id':'0','rev':9,'_revision':7}");
+    var run = new ArrayList<>(shelf.seal(rows(lines(500, "'rev':1,'title':'oak'"))));
+    run.addAll(shelf.seal(rows(lines(500, "'_patch':true,'rev':2"))));
+    List<String> served = all(shelf.slice());
+    long before = length();
+
+    shelf.fold(run);
+
+    assertThat(length()).isLessThan(before);
+    write("{'id':'0','rev':3,'_revision':6}");
+    assertThat(all(shelf.slice())).isEqualTo(served);
   }
 
   private List<Content> sealAs040() {

@@ -19,7 +19,9 @@ import dev.tidemark.engine.Slice;
 import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.LayerPieces;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -40,7 +42,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The built-in engine. It was released under the name {@code lucene}, and keeps it. */
 public final class FlatEngine implements Engine {
-  private final SearchCache cache = new SearchCache();
+  private final SearchCache cache;
+
+  /** Whether all nodes read {@link RowsHeader#FORMAT_7}. */
+  private final boolean listsMarks;
+
+  public FlatEngine() {
+    this(new SearchCache(), false);
+  }
+
+  private FlatEngine(SearchCache cache, boolean listsMarks) {
+    this.cache = cache;
+    this.listsMarks = listsMarks;
+  }
+
+  @Override
+  public Engine atLevel(int level) {
+    return new FlatEngine(cache, level >= FeatureLevels.SECOND);
+  }
+
+  @Override
+  public long mostIndexBytes(IndexSettings.Text settings, String text) {
+    return TextIndexWriter.mostBytes(settings.fullName(), text);
+  }
 
   @Override
   public String name() {
@@ -54,7 +78,7 @@ public final class FlatEngine implements Engine {
 
   @Override
   public ByteBuffer writeRows(CollectionSpec spec, List<SealedRow> rows, Scratch scratch) {
-    return RowsWriter.write(spec, rows, scratch);
+    return RowsWriter.write(spec, rows, listsMarks, scratch);
   }
 
   /** A pipeline may also write format 2, which is the simpler to write. */
@@ -69,6 +93,7 @@ public final class FlatEngine implements Engine {
             switch (header.format()) {
               case RowsHeader.FORMAT_2 -> RowsWriter.writeFormat2(spec, rows);
               case RowsHeader.FORMAT -> RowsWriter.write(spec, rows, null, roomy, Scratch.HEAP);
+              case RowsHeader.FORMAT_7 -> RowsWriter.writeFormat7(spec, rows, Scratch.HEAP);
               default ->
                   RowsWriter.write(spec, rows, StoredMarks.repeatedIn(rows), roomy, Scratch.HEAP);
             };

@@ -38,6 +38,9 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
    */
   static final int FORMAT_6 = 6;
 
+  /** Format 6 with {@link ListedMarks}. Only a rewritten segment that gains by them has it. */
+  static final int FORMAT_7 = 7;
+
   /** The parts that follow those of the fields. Format 2 has only its JSON there. */
   static final int SHAPES = 0;
 
@@ -58,8 +61,8 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
     try {
       int format = in.getInt();
       require(
-          format >= FORMAT_2 && format <= FORMAT_6,
-          "a rows object has format %d, and this release reads 2 to 6",
+          format >= FORMAT_2 && format <= FORMAT_7,
+          "a rows object has format %d, and this release reads 2 to 7",
           format);
       return new RowsHeader(format, in.getInt(), in.getLong(), readInts(in), readInts(in));
     } catch (IndexOutOfBoundsException | BufferUnderflowException e) {

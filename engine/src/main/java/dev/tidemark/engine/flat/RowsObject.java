@@ -84,8 +84,11 @@ final class RowsObject implements RowTable {
       idFilter = partAt(filterAt);
       byte[] firstId = header.format() >= RowsHeader.FORMAT_4 ? ids.get(0) : null;
       Part marked = partAt(marksAt);
+      boolean listed = header.format() == RowsHeader.FORMAT_7;
       marks =
-          marksAt == filterAt ? null : new StoredMarks(marked.bytes(), marked.at(), size, firstId);
+          marksAt == filterAt
+              ? null
+              : new StoredMarks(marked.bytes(), marked.at(), size, firstId, listed);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new InvalidObjectException("a rows object is malformed", e);
     }

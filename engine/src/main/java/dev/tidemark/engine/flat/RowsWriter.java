@@ -71,8 +71,11 @@ final class RowsWriter {
             >= 0;
   }
 
-  static ByteBuffer write(CollectionSpec spec, List<SealedRow> rows, Scratch scratch) {
-    return write(spec, rows, StoredMarks.repeatedIn(rows), true, scratch);
+  static ByteBuffer write(
+      CollectionSpec spec, List<SealedRow> rows, boolean mayListMarks, Scratch scratch) {
+    var writer = new RowsWriter(spec, rows, true);
+    boolean listed = mayListMarks && !writer.roomy && ListedMarks.suit(rows);
+    return writer.writeParts(StoredMarks.repeatedIn(rows), listed, scratch);
   }
 
   /** It has the lowest format that can hold the rows and what is {@code repeated}. */
@@ -82,20 +85,30 @@ final class RowsWriter {
       @Nullable RepeatedSteps repeated,
       boolean mayKeepRoom,
       Scratch scratch) {
-    var writer = new RowsWriter(spec, rows, mayKeepRoom);
+    return new RowsWriter(spec, rows, mayKeepRoom).writeParts(repeated, false, scratch);
+  }
+
+  static ByteBuffer writeFormat7(CollectionSpec spec, List<SealedRow> rows, Scratch scratch) {
+    return new RowsWriter(spec, rows, false).writeParts(null, true, scratch);
+  }
+
+  private ByteBuffer writeParts(@Nullable RepeatedSteps repeated, boolean listed, Scratch scratch) {
     for (int place = 0; place < spec.fields().size(); place++) {
-      writer.addField(place);
+      addField(place);
     }
-    writer.parts.add(writer::writeShapes);
-    writer.parts.add(out -> StoredMarks.write(out, rows, repeated, writer.roomy));
-    writer.parts.add(out -> IdFilter.write(out, rows, writer.starts));
+    parts.add(this::writeShapes);
+    parts.add(out -> StoredMarks.write(out, rows, repeated, roomy, listed));
+    parts.add(out -> IdFilter.write(out, rows, starts));
+    if (listed) {
+      return finish(scratch, RowsHeader.FORMAT_7);
+    }
     if (quantizes(spec)) {
-      return writer.finish(scratch, RowsHeader.FORMAT_6);
+      return finish(scratch, RowsHeader.FORMAT_6);
     }
     if (rows.stream().anyMatch(SealedRow::isNewInFormat5)) {
-      return writer.finish(scratch, RowsHeader.FORMAT_5);
+      return finish(scratch, RowsHeader.FORMAT_5);
     }
-    return writer.finish(scratch, repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
+    return finish(scratch, repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
   }
 
   private static boolean quantizes(CollectionSpec spec) {

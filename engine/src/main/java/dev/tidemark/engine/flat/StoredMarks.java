@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Each row's {@link RowMark} and steps. It takes no bytes in a segment whose rows are all plain.
  *
  * <p>From format 4 on, if the first row's steps are one delete, any other row whose steps are the
- * same but for its id may store none.
+ * same but for its id may store none. In format 7 these arrays call every row plain, and so take no
+ * room, and {@link ListedMarks} come before them.
  */
 final class StoredMarks {
   final long newestEditEpoch;
@@ -25,11 +26,13 @@ final class StoredMarks {
   private final Numbers epochs;
   private final Strings steps;
   private final @Nullable RepeatedSteps repeated;
+  private final @Nullable ListedMarks listed;
 
   /** {@code firstId} is null before format 4. */
-  StoredMarks(ByteBuffer bytes, int at, int rows, byte @Nullable [] firstId) {
+  StoredMarks(ByteBuffer bytes, int at, int rows, byte @Nullable [] firstId, boolean format7) {
     newestEditEpoch = bytes.getLong(at);
-    kinds = Numbers.readWithWidth(bytes, at + Long.BYTES);
+    listed = format7 ? new ListedMarks(bytes, at + Long.BYTES) : null;
+    kinds = Numbers.readWithWidth(bytes, listed == null ? at + Long.BYTES : listed.end());
     revisions = Numbers.readWithWidth(bytes, kinds.end(rows));
     epochs = Numbers.readWithWidth(bytes, revisions.end(rows));
     steps = new Strings(bytes, epochs.end(rows));
@@ -45,7 +48,11 @@ final class StoredMarks {
   }
 
   static void write(
-      SpillOutput out, List<SealedRow> rows, @Nullable RepeatedSteps repeated, boolean roomy) {
+      SpillOutput out,
+      List<SealedRow> rows,
+      @Nullable RepeatedSteps repeated,
+      boolean roomy,
+      boolean format7) {
     if (rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.PLAIN)) {
       return;
     }
@@ -54,9 +61,13 @@ final class StoredMarks {
       newestEditEpoch = Math.max(newestEditEpoch, row.mark().isEdit() ? row.mark().epoch() : 0);
     }
     out.writeLong(newestEditEpoch);
-    Numbers.writeWithWidth(out, ofEach(rows, mark -> mark.kind().code()));
-    Numbers.writeWithWidth(out, ofEach(rows, mark -> mark.revision() + 1));
-    Numbers.writeWithWidth(out, ofEach(rows, RowMark::epoch), roomy);
+    if (format7) {
+      ListedMarks.write(out, rows);
+    }
+    List<SealedRow> unlisted = format7 ? List.of() : rows;
+    Numbers.writeWithWidth(out, ofEach(unlisted, mark -> mark.kind().code()));
+    Numbers.writeWithWidth(out, ofEach(unlisted, mark -> mark.revision() + 1));
+    Numbers.writeWithWidth(out, ofEach(unlisted, RowMark::epoch), roomy);
     var steps = new ArrayList<byte[]>(rows.size());
     for (SealedRow row : rows) {
       boolean repeats =
@@ -81,6 +92,9 @@ final class StoredMarks {
   }
 
   RowMark mark(int row) {
+    if (listed != null) {
+      return listed.mark(row);
+    }
     RowMark.Kind kind = RowMark.Kind.ofCode(kinds.get(row));
     return kind == RowMark.Kind.PLAIN
         ? RowMark.PLAIN

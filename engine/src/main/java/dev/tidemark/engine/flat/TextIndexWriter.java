@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ final class TextIndexWriter {
 
   /** All of an old index is read, which pays only if at least one in this many rows is taken. */
   private static final int LEAST_COPIED_SHARE = 8;
+
+  /** Beside its text: its head, its bucket, its place and one row. */
+  private static final long BYTES_PER_TERM = TextIndex.TEXT_AT + 2 * Integer.BYTES + Short.BYTES;
 
   private static final long RUN_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -68,6 +72,18 @@ final class TextIndexWriter {
   TextIndexWriter withRunsOf(long heapBytes) {
     runHeapBytes = heapBytes;
     return this;
+  }
+
+  /** What a text adds to an index without guides, if no term of it is there yet or comes twice. */
+  static long mostBytes(String analyzer, String text) {
+    var bytes = new long[1];
+    Analysis.named(analyzer)
+        .split(
+            text,
+            (term, _, _, _) ->
+                bytes[0] +=
+                    BYTES_PER_TERM + UnicodeUtil.calcUTF16toUTF8Length(term, 0, term.length()));
+    return bytes[0];
   }
 
   /**

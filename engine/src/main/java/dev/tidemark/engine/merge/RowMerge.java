@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,53 @@ public final class RowMerge {
         }
       }
     }
+  }
+
+  /** The same for a run of seals, between which no other write came. It keeps every delete. */
+  public void survivorsOfRun(List<Piece> seals, Sink sink) throws IOException {
+    ShardSet shards = shardsOf(seals);
+    List<PieceRows> taken = open(seals, shards);
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      var walk = new IdWalk(shard, PieceRows.having(shard, taken), List.of());
+      while (walk.next()) {
+        SealedRow kept = Objects.requireNonNullElseGet(patched(walk), () -> join(walk));
+        sink.accept(kept, bytesOf(walk.entries(), kept));
+      }
+    }
+  }
+
+  /**
+   * One plain row for a plain row and its patches, if no other write can tell the difference. Kept
+   * as lines of text, rows with vectors took ten times their size, and never loaded ({@code
+   * RewriteSizeTest}).
+   */
+  private @Nullable SealedRow patched(IdWalk walk) {
+    List<Entry> entries = walk.entries();
+    if (arePlain(entries)) {
+      return null;
+    }
+    List<RowWrite> writes = RowWrite.allOf(entries);
+    WriteStep first = writes.getFirst().step();
+    if (!writes.stream().allMatch(RowMerge::onlySetsValues)
+        || (first != null && !parser.storedLine(first.line()).edit().isNone())) {
+      return null;
+    }
+    var history = new RowHistory(entries, parser);
+    return history.ignored() > 0
+        ? null // The nodes are still to count those.
+        : new SealedRow(
+            walk.shard(),
+            walk.id(),
+            entries.getLast().seal(),
+            history.fields(),
+            RowMark.PLAIN,
+            SealedRow.NOTHING);
+  }
+
+  private static boolean onlySetsValues(RowWrite write) {
+    Entry stored = write.stored();
+    return write.mark().kind() == RowMark.Kind.PLAIN
+        && !(stored != null ? stored.isDelete() : Objects.requireNonNull(write.step()).deletes());
   }
 
   /** As {@link Engine.EarlierIndexes}. A compaction is also how a lost index is replaced. */

@@ -14,6 +14,7 @@ import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ final class ChangeBuilder implements AutoCloseable {
   private final Uploader uploader;
   private final Fetcher fetcher;
   private final UnaryOperator<BuildRules> refresh;
+  private IntSupplier level = () -> FeatureLevels.FIRST;
 
   /**
    * Uses {@code store} without owning it.
@@ -69,6 +72,11 @@ final class ChangeBuilder implements AutoCloseable {
     this.uploader = new Uploader(store, names, threads, recent);
     this.fetcher = new Fetcher(store, cache, keptMs, threads, recent);
     this.refresh = refresh;
+  }
+
+  /** Lets its rewrites use the formats of a cluster's feature level. To be called before any. */
+  void followLevel(IntSupplier ofCluster) {
+    level = ofCluster;
   }
 
   Change.Seal seal(BuildRules rules, byte[] jsonLines) throws IOException {
@@ -109,7 +117,7 @@ final class ChangeBuilder implements AutoCloseable {
           for (ShardSet part : parts) {
             List<Piece> its = Piece.cutTo(part, inputs);
             if (!its.isEmpty()) {
-              new SegmentBuilder(engine, rules, scratch)
+              new SegmentBuilder(engine.atLevel(level.getAsInt()), rules, scratch)
                   .compact(
                       its, context == null ? null : Piece.cutTo(part, context), source, outputs);
             }
@@ -212,7 +220,7 @@ final class ChangeBuilder implements AutoCloseable {
         job.inputs().stream().map(piece -> piece.content().rows()).toList(),
         source -> {
           for (ShardSet part : merge.parts()) {
-            SegmentBuilder.ofShortLived(engine, job.rules())
+            SegmentBuilder.ofShortLived(engine.atLevel(level.getAsInt()), job.rules())
                 .compact(
                     job.mergedIn(part), Piece.cutTo(part, merge.context()), source, built::add);
           }

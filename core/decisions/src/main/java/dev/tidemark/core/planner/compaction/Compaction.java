@@ -294,10 +294,11 @@ public final class Compaction {
   }
 
   private Pressure pressure() {
+    Pressure ofNodes = keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or);
     return collection.now() < overQuotaUntil
             || (collection.maySleep() && !writes.demand().equals(Demand.NONE))
-        ? Pressure.DEMAND
-        : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or);
+        ? ofNodes.or(Pressure.DEMAND)
+        : ofNodes;
   }
 
   /** How a flush of the tail through {@code last} is to take in the segments, if that pays. */
