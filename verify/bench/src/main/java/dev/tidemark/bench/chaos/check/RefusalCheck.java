@@ -16,10 +16,16 @@ final class RefusalCheck {
   private final Findings findings;
   private final List<Outage> outages;
 
+  /** Only a forced start may cost a draft. No restart or failover may. */
+  private final boolean forced;
+
   RefusalCheck(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
     this.outages = history.all(Outage.class);
+    this.forced =
+        history.all(Event.Fault.class).stream()
+            .anyMatch(fault -> fault.what().startsWith(Event.Fault.FORCED));
   }
 
   void check() {
@@ -28,7 +34,8 @@ final class RefusalCheck {
         case Search search -> checkSearch(search);
         case Save save when !(save.altered() && save.exchange().status() == 409) ->
             checkKind("a save to " + save.collection(), save.exchange());
-        case Operation operation -> checkKind(operation.what(), operation.exchange());
+        case Operation operation when !(forced && operation.exchange().refusedAsBeforeAForce()) ->
+            checkKind(operation.what(), operation.exchange());
         default -> {}
       }
     }

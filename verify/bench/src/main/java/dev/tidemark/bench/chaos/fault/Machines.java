@@ -150,7 +150,7 @@ final class Machines {
           blank.set(false);
         } else if (asksForForce(emptied)) {
           cluster.giveUpDisk(emptied);
-          String what = "an operator gives up the disk of " + emptied.id();
+          String what = Event.Fault.FORCED + emptied.id();
           recorder.record(new Event.Fault(recorder.nowUs(), what, false));
         }
         Thread.sleep(OPERATOR_PACE);

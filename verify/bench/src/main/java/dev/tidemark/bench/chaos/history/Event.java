@@ -104,7 +104,10 @@ public sealed interface Event {
   record Operation(String what, Exchange exchange) implements Event {}
 
   /** A fault began or ended. */
-  record Fault(long timeUs, String what, boolean begins) implements Event {}
+  record Fault(long timeUs, String what, boolean begins) implements Event {
+    /** How the text begins if the coordinators were forced to go on. */
+    public static final String FORCED = "an operator gives up the disk of ";
+  }
 
   /** Every coordinator was down, and nothing else was wrong. */
   record Outage(long fromUs, long untilUs) implements Event {}

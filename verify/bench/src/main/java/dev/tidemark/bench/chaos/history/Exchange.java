@@ -29,6 +29,12 @@ public record Exchange(
     return status / 100 == 2;
   }
 
+  /** Whether a publish was refused because a forced start may have lost its draft's writes. */
+  public boolean refusedAsBeforeAForce() {
+    return refusedAs("conflict")
+        && String.valueOf(error).contains("began before a restore or forced start");
+  }
+
   public boolean refusedAs(String code) {
     return error != null && error.startsWith(code + ":");
   }

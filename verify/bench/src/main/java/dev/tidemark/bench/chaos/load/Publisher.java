@@ -166,7 +166,9 @@ final class Publisher {
     front.recorder().record(new Event.Turned(name, turn, 0));
   }
 
-  /** Gives up only if the run ends, or on a draft that is gone or has no room. */
+  /**
+   * Gives up only if the run ends, or on a draft that is gone, has no room or met a forced start.
+   */
   private Optional<Front.Reply> insist(
       RandomGenerator random, String method, String what, Object body, String... headers) {
     boolean ofDraft = what.contains("/drafts/");
@@ -182,6 +184,9 @@ final class Publisher {
       front.recorder().record(new Event.Operation(method + " " + what, exchange));
       if (exchange.succeeded()) {
         return Optional.of(reply);
+      }
+      if (exchange.refusedAsBeforeAForce()) {
+        break;
       }
       Clock.sleep(Duration.ofMillis(random.nextInt(200)));
     }
