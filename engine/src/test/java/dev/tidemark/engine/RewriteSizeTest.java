@@ -65,6 +65,21 @@ class RewriteSizeTest extends EditingTest {
     assertThat(total()).as("after newer ones").isEqualTo(2_000);
   }
 
+  @Test
+  void rowsWithoutRevisionsLeaveTheirDeletesRevisionsToThoseDeletes() throws IOException {
+    write(lines(2_000, "'rev':1"));
+    compactAll();
+    write(everyTwentieth("'_delete':true", 1_700_000_000_000L));
+    long before = length();
+
+    shelf.compact(piece -> piece.content().deleteCount() == 0, ALL, true);
+
+    assertThat(length()).isLessThan(before);
+    shelf.compact(piece -> piece.content().deleteCount() > 0, ALL, true);
+    write(everyTwentieth("'rev':2", 1));
+    assertThat(total()).as("after older writes").isEqualTo(1_900);
+  }
+
   private static String[] everyTwentieth(String fields, long firstRevision) {
     return IntStream.range(0, 100)
         .mapToObj(n -> "{'id':'%d',%s,'_revision':%d}".formatted(20 * n, fields, firstRevision + n))

@@ -219,7 +219,7 @@ public final class RowMerge {
     if (onlyHides(entries)) {
       return read(walk, last);
     }
-    if (areReplaced(entries)) {
+    if (areReplaced(entries) || areDeletedElsewhere(entries)) {
       return null;
     }
     Optional<List<WriteStep>> patches = PatchPruning.of(entries, parser);
@@ -278,6 +278,19 @@ public final class RowMerge {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether the inputs have only plain writes, and a later delete elsewhere has a revision. That
+   * delete's own compaction keeps it. If both did, it stayed twice, as waste that no node reports
+   * ({@code RewriteSizeTest}).
+   */
+  private static boolean areDeletedElsewhere(List<Entry> entries) {
+    Entry last = entries.getLast();
+    return !last.leads()
+        && last.isDelete()
+        && last.mark().kind() == RowMark.Kind.REVISED
+        && arePlain(entries.subList(0, entries.size() - 1));
   }
 
   private SealedRow read(IdWalk walk, Entry entry) {

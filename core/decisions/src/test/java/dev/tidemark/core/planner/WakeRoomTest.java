@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.known.KnownBug;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -91,6 +92,19 @@ class WakeRoomTest {
     sleeper(1, 90);
 
     fill(() -> delete("sleeper", true, true));
+
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "WAKE-4", fails = "could not wake")
+  void aFullSleeperTakesAllDeletesWithRevisionsThatFindTheirRows() {
+    rig.addNodes(1, 100 * MB);
+    sleeper(1, 90);
+
+    for (int batch = 0; batch < 20; batch++) {
+      delete("sleeper", true, true);
+    }
 
     assertThat(wakes("sleeper")).isTrue();
   }
