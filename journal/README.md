@@ -25,6 +25,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Counting what each tenant uses](usage.md): totals in the log, and reports that count once.
 - [Sleeping and waking](sleeping-and-waking.md): what a sleeper is, the room that is kept for it, and whom to put to sleep.
 - [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
+- [One room check, and holds as leases](one-room-check.md): what each record must fit before it is saved, and why a retry holds nothing.
 - [Headroom for writers, and a script for each rule](headroom.md): why writes were refused with room in the cell, and the drills at 85% memory.
 - [A full node can be emptied](emptying-a-full-node.md): what the room that is kept for deletes took for granted.
 - [Work that lacks room holds nothing](work-that-lacks-room.md): why a rebuild that grows could stop every compaction, and a script that asked the impossible.

@@ -474,7 +474,7 @@ paths:
       summary: Bound the size of one copy
       description: >-
         A write, publish or rollback that would pass the bound gets 429 `over_quota`. Deletes still
-        work, and writes go on once they have made room.
+        work, unless one has a revision and finds no row, and writes go on once they have made room.
       security: [{token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'

@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.known.KnownBug;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;

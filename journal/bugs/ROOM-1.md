@@ -1,0 +1,13 @@
+# ROOM-1: Small writes of short codes are never served
+
+**Found by** a model that tested small writes.
+
+**How it showed.** Thirty writes of 60 KB, with text such as "a4 m8 b2", reached an empty node of 32 MiB together. More were acknowledged than it could ever hold.
+
+**Cause.** An unbuilt entry was charged twenty times its lines. Each such code gives several terms, and they took thirty times.
+
+**Fix.** The node that checks a write runs its texts through their analyzers, and adds up what each term could take. What passes the usual charge travels with the lines as their `excess`, and is charged too. The log has that field from feature level 2 on. Until then a worker builds such a write, and its exact size decides.
+
+**Cost.** Each text of a small write is analysed once more, which was not timed. Until the upgrade is finalized, such dense writes need a worker and the store. Writes that an earlier release acknowledged past a budget need that much memory.
+
+**Tests.** `TailChargesTest` compares the planner's charge with what the real engine builds, for fourteen kinds of value under six analyzers. It allows each built object a fixed 3 KiB.

@@ -1,0 +1,13 @@
+# ROOM-5: A node's stop fills the other copy's node
+
+**Found by** a model that tested thousands of writes a second.
+
+**How it showed.** One of two nodes was killed under small writes. The other went from 16% full to full, and saved writes waited for 14 to 19 s.
+
+**Cause.** The dead node pins its last base for 20 s. The other copy kept every entry above that base's flush, and all that it had built on that base. The planner charges neither.
+
+**Fix.** No version has a longer tail on a base than was in service when that base was superseded. So a copy keeps only that much for it. What it has built there is a cache, and goes once no search has read it for a second, or for a tick on a full node. With the first part alone, the tighter of the two reproductions still waited 19.5 s, and with both 0.2 s.
+
+**Cost.** A late search of a superseded base may have to build its tail again. The lines that such a base keeps are bounded by one tail, and are still not in the planner's ledger.
+
+**Tests.** `LocalTailTest`.
