@@ -34,6 +34,11 @@ public record NumberedKey(String writer, long number, long firstOpen) {
     }
   }
 
+  /** The same in a sequence that only this collection has. No writer's own name has a colon. */
+  public NumberedKey within(String collection) {
+    return new NumberedKey(DraftName.owner(collection) + ":" + writer, number, firstOpen);
+  }
+
   /**
    * Two clones of one process have the same name and numbers. {@code unique} keeps the write of one
    * from being answered with the receipt of the other ({@code NumberedWritesTest}).

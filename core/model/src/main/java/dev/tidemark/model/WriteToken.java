@@ -18,8 +18,10 @@ import java.util.regex.Pattern;
  * @param lent whether that request came without a token, so that the node has supplied this one
  * @param cell stands for the cell that gave it out, and is 0 for the first. Each cell counts for
  *     itself, so another's token could pass for a moment after a fence.
+ * @param scoped whether that request chose its own key, and may reach only some collections
  */
-public record WriteToken(long epoch, long revision, long requestId, boolean lent, int cell) {
+public record WriteToken(
+    long epoch, long revision, long requestId, boolean lent, int cell, boolean scoped) {
   /** Above every {@link #cell}. */
   public static final int CELLS = 1_000_000;
 
@@ -43,17 +45,22 @@ public record WriteToken(long epoch, long revision, long requestId, boolean lent
   }
 
   public WriteToken(long epoch, long revision, int cell) {
-    this(epoch, revision, 0, false, cell);
+    this(epoch, revision, 0, false, cell, false);
   }
 
   /** The same moment, as a node passes it on for one request. */
   public WriteToken forRequest(long id) {
-    return equals(NONE) ? this : new WriteToken(epoch, revision, id, false, cell);
+    return equals(NONE) ? this : new WriteToken(epoch, revision, id, false, cell, false);
   }
 
   /** The same moment, as a node passes it on for a request that came without a token. */
   public WriteToken lentTo(long id) {
-    return new WriteToken(epoch, revision, id, true, cell);
+    return new WriteToken(epoch, revision, id, true, cell, false);
+  }
+
+  /** The same for a request that is {@link #scoped}. */
+  public WriteToken asScoped() {
+    return equals(NONE) ? this : new WriteToken(epoch, revision, requestId, lent, cell, true);
   }
 
   /** Reads what {@link #toString} wrote. */

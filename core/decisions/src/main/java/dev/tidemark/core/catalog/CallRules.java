@@ -13,6 +13,7 @@ import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -288,10 +289,10 @@ public final class CallRules {
       Catalog catalog, CollectionSpec spec, Call.Write write) {
     Receipt receipt = unlessLost(spec, catalog.receipts().find(spec.id(), text(write)));
     if (receipt == null) {
-      requireAwaited(catalog, spec.id(), write);
+      requireAwaited(catalog, spec.id(), spec.name(), write);
       if (write.token() != null) {
         check(catalog, spec.name(), write, write.token());
-        catalog.receipts().requireRoom(spec.name());
+        catalog.receipts().requireRoom(spec.name(), 1, catalog.collections().size());
       }
       if (write.source() != null) {
         Sources.check(catalog.collection(spec.name()).orElseThrow().sources(), write.source());
@@ -307,9 +308,11 @@ public final class CallRules {
     return Optional.of(new Call.Saved(receipt.change(), true));
   }
 
-  private static void requireAwaited(Catalog catalog, long id, Call.Write write) {
-    NumberedKey numbered = NumberedKey.parse(write.key());
-    if (numbered != null && catalog.receipts().mayHaveDropped(id, numbered)) {
+  private static void requireAwaited(Catalog catalog, long id, String name, Call.Write write) {
+    NumberedKey key = NumberedKey.parse(write.key());
+    Predicate<NumberedKey> dropped = numbered -> catalog.receipts().mayHaveDropped(id, numbered);
+    // Its twin may have come with another access token, so both floors count.
+    if (key != null && (dropped.test(key) || dropped.test(key.within(name)))) {
       throw new TidemarkException(
           ErrorCode.FORGOTTEN,
           "a later write of this writer has said that this one was over, so the cluster no longer knows whether it was saved; was the writer's process cloned?");
@@ -402,8 +405,10 @@ public final class CallRules {
   }
 
   private static CatalogRecord.Write recorded(CollectionSpec spec, Call.Write write) {
+    NumberedKey numbered = NumberedKey.parse(write.key());
+    boolean scoped = numbered != null && write.token() != null && write.token().scoped();
     return new CatalogRecord.Write(
-        Receipts.key(spec.id(), text(write)), stamp(write), NumberedKey.parse(write.key()));
+        Receipts.key(spec.id(), text(write)), stamp(write), numbered, scoped ? true : null);
   }
 
   private static String text(Call.Write write) {

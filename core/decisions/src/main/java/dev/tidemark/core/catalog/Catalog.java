@@ -364,7 +364,7 @@ public final class Catalog {
     edit.reach(saved.sources());
     receipts.charge(saved.collection(), saved.keys().size());
     saved.keys().forEach(key -> receipts.put(new Receipt(key, saved.digest(), change)));
-    saved.writes().forEach(write -> receipts.put(saved.collection(), write, change));
+    saved.writes().forEach(write -> keepReceipt(saved.collection(), write, change));
   }
 
   private void countWrites(CatalogRecord.Saved saved) {
@@ -381,10 +381,14 @@ public final class Catalog {
     usage.written(get(DraftName.owner(record.collection())).spec().id(), writes, rows);
   }
 
+  private void keepReceipt(String collection, CatalogRecord.Write write, long change) {
+    receipts.put(collection, write.asKept(collection, level), change);
+  }
+
   private void append(CollectionEdit edit, CatalogRecord.Appended record) {
     long change = edit.append(record, ageOf(record.collection()));
     edit.reach(record.sources());
-    receipts.put(record.collection(), record.write(), change);
+    keepReceipt(record.collection(), record.write(), change);
     long rows = 0;
     for (ShardLines lines : record.lines()) {
       rows += lines.rows();

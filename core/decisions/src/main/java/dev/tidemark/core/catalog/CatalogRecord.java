@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.SearchUsage;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
@@ -191,7 +192,26 @@ public sealed interface CatalogRecord {
   record TailMeasured(String collection, Tail.Measure measure) implements OfTail {}
 
   /** One of the writes that a change saves. */
-  record Write(long key, long digest, @Nullable NumberedKey numbered) {}
+  record Write(
+      long key,
+      long digest,
+      @Nullable NumberedKey numbered,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean scoped) {
+    public Write(long key, long digest, @Nullable NumberedKey numbered) {
+      this(key, digest, numbered, null);
+    }
+
+    /**
+     * A tenant could raise the floor of any writer whose name it knew, and so have that writer's
+     * new writes refused. So a scoped caller's numbers count only within the collection that it
+     * writes to ({@code NumberedWritesTest}).
+     */
+    Write asKept(String collection, int level) {
+      return numbered == null || scoped == null || level < FeatureLevels.SECOND
+          ? this
+          : new Write(key, digest, numbered.within(collection));
+    }
+  }
 
   /**
    * Puts the outputs of the opaque compaction that has just been saved in the place of its inputs:

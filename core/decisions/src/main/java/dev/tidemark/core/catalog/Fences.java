@@ -29,7 +29,7 @@ public final class Fences {
     // A token may cover any number of names that no collection has, so those have one share.
     String owner = DraftName.owner(call.collection());
     String tenant = catalog.collection(owner).isPresent() ? owner : "";
-    catalog.receipts().requireRoom(tenant);
+    catalog.receipts().requireRoom(tenant, call.keys().size(), catalog.collections().size());
     catalog.receipts().charge(tenant, call.keys().size());
     long firstGood = catalog.token().revision() + 1;
     long family = family(owner);

@@ -32,8 +32,14 @@ public final class Receipts {
   /** A retry may yet arrive for a receipt of this age, also by another cell's count of epochs. */
   static final int RECENT_EPOCHS = Catalog.OPEN_EPOCHS + 2;
 
-  /** Past the limit, an epoch has room for one part in so many of it. All add a third, at most. */
+  /** Past the limit, an epoch has room for one part in so many of it. All add about a third. */
   static final int CROWDED_EPOCHS_SHARE = 3 * (KEPT_EPOCHS + 1);
+
+  /** What all collections are assured of comes to one part in so many of that room. */
+  private static final int ASSURED_SHARE = 8;
+
+  /** A numbered write has its receipt before the last one's is dropped. */
+  private static final int LEAST_ASSURED = 2;
 
   /** All receipts as an immutable value. */
   public record Image(
@@ -201,10 +207,20 @@ public final class Receipts {
     }
   }
 
-  /** Whoever floods a crowded epoch is refused while as much is left for the others. */
-  void requireRoom(String collection) {
-    long own = charged.getOrDefault(DraftName.owner(collection), 0L);
-    if (!Shares.allows(own, chargedInAll, limit / CROWDED_EPOCHS_SHARE)) {
+  /**
+   * Refuses {@code count} more receipts to whoever floods a crowded epoch, while as much is left
+   * for the others. A flood through many collections leaves little, so each of the cell's {@code
+   * collections} also has a part that no other can take ({@code ReceiptSharesTest}).
+   */
+  void requireRoom(String collection, int count, int collections) {
+    if (size() + count <= limit) {
+      return;
+    }
+
+    long room = limit / CROWDED_EPOCHS_SHARE;
+    long own = charged.getOrDefault(DraftName.owner(collection), 0L) + count;
+    long assured = Math.max(LEAST_ASSURED, room / ASSURED_SHARE / Math.max(1, collections));
+    if (own > assured && !Shares.allows(own, chargedInAll + count, room)) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
           "the catalog remembers too many of this collection's recent idempotency keys and fences; send fewer, larger writes, or give the coordinators a larger heap");

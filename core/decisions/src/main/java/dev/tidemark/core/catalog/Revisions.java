@@ -141,7 +141,8 @@ public final class Revisions {
         epoch = jump.to().epoch() - Math.max(0, jump.epoch() - epoch);
       }
     }
-    return new WriteToken(epoch, token.revision(), token.requestId(), token.lent(), token.cell());
+    return new WriteToken(
+        epoch, token.revision(), token.requestId(), token.lent(), token.cell(), token.scoped());
   }
 
   void forgetBefore(long oldestOpenEpoch) {

@@ -161,6 +161,7 @@ record CollectionRestores(
           "the coordinators lack %d bytes for the collection's small writes. Try again when fewer wait for the store, or give every coordinator a larger heap"
               .formatted(lack));
     }
+    planner.heap().admitNew(saved.state().spec());
     checkpoints.requireRoomToRestore(saved.state());
     return copies.thatFit(plan);
   }

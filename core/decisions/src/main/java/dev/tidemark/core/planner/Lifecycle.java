@@ -85,6 +85,7 @@ final class Lifecycle {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE, "no query node is up to hold the collection");
     }
+    planner.heap().admitNew(spec);
     planner.record(new CatalogRecord.Created(Breaks.inherited(planner.catalog(), spec)));
     CollectionRuntime runtime = runtimes.add(spec.name());
     runtime.footprint().expect(expectedBytes, EXPECTATION_MS);
@@ -174,7 +175,8 @@ final class Lifecycle {
     }
   }
 
-  private static void redefine(CollectionRuntime runtime, CollectionSpec spec) {
+  private void redefine(CollectionRuntime runtime, CollectionSpec spec) {
+    planner.heap().admitDefinition(runtime.state().spec(), spec);
     runtime.replicas().record(new CatalogRecord.Redefined(runtime.name(), spec));
     runtime.replicas().wake();
   }

@@ -9,6 +9,7 @@ import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.jobs.CrampedTails;
+import dev.tidemark.core.planner.jobs.CrowdedLog;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
@@ -68,6 +69,7 @@ public final class Planner {
   private final Jobs jobs;
   private final Ledgers ledgers;
   private final CrampedTails crampedTails;
+  private final CrowdedLog crowdedLog;
   private final Statuses statuses;
   private final Listings listings;
   private final Lifecycle lifecycle;
@@ -108,6 +110,7 @@ public final class Planner {
     allocator = new Allocator(state, runtimes, ledgers, new Adviser(io));
     jobs = new Jobs(state, workers, new Adviser(io));
     crampedTails = new CrampedTails(jobs, collection -> runtimes.get(collection.name()).jobs());
+    crowdedLog = new CrowdedLog(state, name -> runtimes.get(name).jobs().flushes());
     statuses = new Statuses(state, ledgers, allocator, sessions, workers, jobs);
     listings = new Listings(state, runtimes, statuses, io);
     wakes = new Wakes(state, runtimes, ledgers);
@@ -294,6 +297,7 @@ public final class Planner {
     jobs.tick();
     state.nodes().forEach(node -> crampedTails.relieve(ledgers.of(node)));
 
+    crowdedLog.relieve();
     allocator.tick();
     if (hasPassed(INVITE_MS)) {
       peers.stream()

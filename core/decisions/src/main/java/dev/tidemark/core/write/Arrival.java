@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectedMs when its connection was accepted
  * @param readMs when the node read its head
  * @param keyIsPrivate whether the node made the key up, so that no other request can bear it
+ * @param scoped as in {@link WriteToken}
  */
 public record Arrival(
     long id,
@@ -26,7 +27,8 @@ public record Arrival(
     long connectedMs,
     long readMs,
     Caller caller,
-    boolean keyIsPrivate) {
+    boolean keyIsPrivate,
+    boolean scoped) {
   /** A call whose key others may bear too. */
   public Arrival(
       long id,
@@ -36,7 +38,7 @@ public record Arrival(
       long connectedMs,
       long readMs,
       Caller caller) {
-    this(id, key, digest, token, connectedMs, readMs, caller, false);
+    this(id, key, digest, token, connectedMs, readMs, caller, false, false);
   }
 
   /** A thread that reads many connections. Those of one thread have equal pollers. */
@@ -75,7 +77,8 @@ public record Arrival(
 
   /** The same call with a token that can only fetch the answer to an earlier attempt. */
   public Arrival asQuestion() {
-    return new Arrival(id, key, digest, WriteToken.NONE, connectedMs, readMs, caller, keyIsPrivate);
+    return new Arrival(
+        id, key, digest, WriteToken.NONE, connectedMs, readMs, caller, keyIsPrivate, scoped);
   }
 
   /**
@@ -92,7 +95,9 @@ public record Arrival(
       BiConsumer<String, Outcome<Call.Fenced>> fence,
       Consumer<String> stop,
       Outcome<R> outcome) {
-    new ForwardedWrite<>(this, known, attempt, fence, stop, outcome)
+    BiConsumer<WriteToken, Outcome<R>> marked =
+        scoped ? (borne, reply) -> attempt.accept(borne.asScoped(), reply) : attempt;
+    new ForwardedWrite<>(this, known, marked, fence, stop, outcome)
         .send(token != null ? token : known.stamp(this));
   }
 }

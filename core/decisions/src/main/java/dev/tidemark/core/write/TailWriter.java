@@ -4,9 +4,11 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DefinitionParts;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TidemarkException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +24,9 @@ import java.util.function.Consumer;
 public final class TailWriter {
   private static final int MAX_TRIES = 3;
 
+  /** A node may write to every sleeper of its cell, and is charged for none of them. */
+  static final long MAX_DEFINITION_BYTES = 16 << 20;
+
   /** The steps that take time. */
   public interface Io {
     <R> void call(Call<R> call, Outcome<R> outcome);
@@ -33,7 +38,8 @@ public final class TailWriter {
   /** What the catalog last said of each collection. */
   private final Map<String, BuildRules> known = new ConcurrentHashMap<>();
 
-  private volatile long epoch;
+  private final DefinitionParts parts = new DefinitionParts();
+  private long epoch;
 
   /** It is refused with LOG_FULL if it has to go to a worker instead. */
   public void append(Call.Admit write, Io io, Outcome<Call.Saved> outcome) {
@@ -46,13 +52,30 @@ public final class TailWriter {
     }
   }
 
-  /** Also forgets what was heard long ago, and so the dropped collections. */
-  private void remember(BuildRules rules) {
+  /** Also forgets what was heard long ago, and so the dropped collections, or what does not fit. */
+  private synchronized void remember(BuildRules rules) {
     if (rules.uploadEpoch() > epoch) {
       epoch = rules.uploadEpoch();
-      known.values().removeIf(old -> old.uploadEpoch() < epoch - Catalog.OPEN_EPOCHS);
+      known.values().stream()
+          .filter(old -> old.uploadEpoch() < epoch - Catalog.OPEN_EPOCHS)
+          .toList()
+          .forEach(this::forget);
     }
-    known.put(rules.spec().name(), rules);
+
+    parts.hold(DefinitionParts.of(rules.spec()));
+    for (Iterator<BuildRules> others = known.values().iterator();
+        parts.bytes() > MAX_DEFINITION_BYTES && others.hasNext(); ) {
+      forget(others.next());
+    }
+    BuildRules replaced = known.put(rules.spec().name(), rules);
+    if (replaced != null) {
+      parts.release(DefinitionParts.of(replaced.spec()));
+    }
+  }
+
+  private void forget(BuildRules rules) {
+    known.remove(rules.spec().name());
+    parts.release(DefinitionParts.of(rules.spec()));
   }
 
   /** One write's tries, which follow each other. */

@@ -7,16 +7,19 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.KeySequence;
 import dev.tidemark.model.KeySequence.Ticket;
 import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +90,46 @@ class NumberedWritesTest {
     assertRefused(behind, ErrorCode.FORGOTTEN);
     clone.end(behind.ticket(), false);
     write(clone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTenantWhoKnowsAWritersNameReachesOnlyItsOwnCollection(boolean ownerIsScoped) {
+    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    Sent first = numbered("a", 0, ownerIsScoped);
+    attempt(first);
+
+    LongStream.of(1, 2, 1L << 60, 1L << 61).forEach(at -> attempt(numbered("b", at, true)));
+
+    assertThat(attempt(first)).isEqualTo(new Call.Saved(1, true));
+    assertThat(attempt(numbered("a", 1, ownerIsScoped))).isEqualTo(new Call.Saved(2, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateTwinIsRefusedWhicheverAccessTokenItCameWith(boolean scoped) {
+    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    attempt(numbered("a", 0, scoped));
+    attempt(numbered("a", 1, scoped));
+    catalog.replay(new CatalogRecord.EpochStarted());
+    catalog = new Catalog(catalog.image());
+
+    assertRefused(numbered("a", 0, scoped), ErrorCode.FORGOTTEN);
+    assertRefused(numbered("a", 0, !scoped), ErrorCode.FORGOTTEN);
+  }
+
+  @Test
+  void atTheFirstLevelAFloorIsWhereTheLastReleaseLooksForIt() {
+    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
+    attempt(numbered("a", 0, true));
+
+    assertThat(catalog.image().receipts().windows().getFirst().writer()).isEqualTo("w");
+  }
+
+  private Sent numbered(String collection, long number, boolean scoped) {
+    WriteToken token = scoped ? catalog.token().asScoped() : catalog.token();
+    var write = new Call.Write(new NumberedKey("w", number, number).text("x"), 7, token);
+    return new Sent(writer, writer.begin(), collection, write);
   }
 
   @Test

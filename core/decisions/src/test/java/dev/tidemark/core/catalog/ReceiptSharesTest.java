@@ -11,12 +11,14 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** However one tenant fills the catalog with receipts, the others go on writing and fencing. */
@@ -33,6 +35,38 @@ class ReceiptSharesTest {
   @Test
   void byFencesOfEverNewNames() {
     assertOnlyItIsRefused(round -> fence("mine-" + round, round));
+  }
+
+  @Test
+  void byFencesOfAnySizeThroughManyCollections() {
+    List<String> shops = IntStream.range(0, 20).mapToObj(number -> "shop" + number).toList();
+    List<String> mine = IntStream.range(0, 200).mapToObj(number -> "mine" + number).toList();
+    for (String name : Stream.concat(shops.stream(), mine.stream()).toList()) {
+      catalog.replay(
+          new CatalogRecord.Created(new CollectionSpec(name, 0, 1, 1, List.of(), Map.of())));
+    }
+
+    int refused = 0;
+    for (int round = 0; round < 40; round++) {
+      List<String> keys = keys(round).subList(0, round == 0 ? 1_000 : 1);
+      for (String name : mine) {
+        try {
+          Fences.records(catalog, new Call.Fence(name, keys)).forEach(catalog::replay);
+        } catch (TidemarkException _) {
+          refused++;
+        }
+      }
+    }
+
+    assertThat(refused).isGreaterThan(mine.size());
+    assertThat(catalog.receipts().size() - catalog.receipts().limit())
+        .isLessThan(PER_EPOCH * 9 / 8);
+    for (int number = 0; number < 10_000; number++) {
+      String shop = shops.get(number % shops.size());
+      assertThat(admit(shop)).isEmpty();
+      var write = new CatalogRecord.Write(number, 0, new NumberedKey(shop, number, number));
+      catalog.receipts().put(shop, write, number);
+    }
   }
 
   @Test

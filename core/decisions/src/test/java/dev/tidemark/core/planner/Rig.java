@@ -73,8 +73,12 @@ final class Rig implements Planner.Io {
   }
 
   Rig(Catalog log) {
+    this(log, PlannerSettings.DEFAULTS);
+  }
+
+  Rig(Catalog log, PlannerSettings settings) {
     this.log = log;
-    planner = new Planner(log, PlannerSettings.DEFAULTS, this, 0);
+    planner = new Planner(log, settings, this, 0);
   }
 
   void addNodes(int count, long budgetBytes) {

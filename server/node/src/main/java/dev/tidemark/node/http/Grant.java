@@ -36,6 +36,10 @@ public record Grant(
     }
   }
 
+  boolean coversAll() {
+    return collections.contains("*");
+  }
+
   boolean covers(String collection) {
     for (String scope : collections) {
       if (scope.endsWith("*")
@@ -51,7 +55,7 @@ public record Grant(
     if (!role.allows(access)) {
       throw forbidden("a token with the role " + role + " cannot make this call");
     }
-    if (access.clusterWide() && !collections.contains("*")) {
+    if (access.clusterWide() && !coversAll()) {
       throw forbidden("this call needs a token for all collections");
     }
     if (collection != null && !covers(collection)) {

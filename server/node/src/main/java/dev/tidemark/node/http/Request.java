@@ -119,7 +119,8 @@ record Request(
         origin.connectedMs(),
         origin.readMs(),
         origin.caller(),
-        keyIsPrivate);
+        keyIsPrivate,
+        !keyIsPrivate && !grant.coversAll());
   }
 
   @Nullable String idempotencyKey() {

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Checkpoint;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.model.DefinitionParts;
 import dev.tidemark.model.Piece;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ final class CheckpointLedger {
   private static final long OBJECT_BYTES = 320;
   private static final long DEFINITION_BYTES = 2 << 10;
 
-  /** For a source's position or a synonym, with its text. */
+  /** For a source's position, with its name. */
   private static final long ENTRY_BYTES = 160;
 
   /** What a checkpoint is charged while it follows {@code before}. */
@@ -167,8 +168,8 @@ final class CheckpointLedger {
     if (before != null && Objects.equals(rows.spec(), before.spec())) {
       return ENTRY_BYTES * entries;
     }
-    entries += rows.spec().fields().size();
-    entries += rows.spec().synonyms().stream().mapToLong(List::size).sum();
-    return DEFINITION_BYTES + ENTRY_BYTES * entries;
+    return DEFINITION_BYTES
+        + ENTRY_BYTES * entries
+        + DefinitionParts.weigh(DefinitionParts.of(rows.spec()));
   }
 }

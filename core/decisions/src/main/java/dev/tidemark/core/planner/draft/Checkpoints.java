@@ -126,11 +126,25 @@ public final class Checkpoints {
             + 1;
     String name = unusedName(runtime.state(), "before-" + change);
     requireRoomForAutomatic(runtime.state(), name, target);
+    requireRoomForTail(runtime);
     keepReplaced(runtime, name, expiresAt);
     runtime.replicas().record(record);
     runtime.replicas().wake();
     spill();
     return change;
+  }
+
+  /**
+   * A switch moves the tail into a checkpoint, and so frees its room. With no worker to build them,
+   * one tail after another piled up there until the heap was gone ({@code HeapSharesTest}).
+   */
+  private void requireRoomForTail(CollectionRuntime runtime) {
+    if (!planner.heap().hasRoomToKeepTail(runtime.state())) {
+      runtime.jobs().flushes().want();
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "the coordinators have room for a checkpoint of the rows that this replaces only once more small writes are in the store");
+    }
   }
 
   private static String unusedName(CollectionState state, String wanted) {

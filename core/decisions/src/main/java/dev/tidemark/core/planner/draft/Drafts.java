@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.residency.Wakes;
@@ -125,13 +126,23 @@ public final class Drafts {
 
   /** Takes a guarded {@link Call.Steer}. */
   public void handle(Call.Guarded<?> call, Outcome<Object> outcome) {
-    if (pending.size() >= MAX_PENDING) {
-      throw new TidemarkException(ErrorCode.OVERLOADED, "too many calls wait for drafts");
-    }
+    requireShare(Call.collectionOf(call));
     upgradeOnce();
     var waiting = new Pending(call, outcome, planner.now() + PATIENCE_MS);
     pending.add(waiting);
     attempt(waiting);
+  }
+
+  /**
+   * One collection's waiting calls once took every place, so that nobody could roll back. They now
+   * share the places, and each always has its first ({@code HeapSharesTest}).
+   */
+  private void requireShare(String collection) {
+    long own = pending.stream().filter(each -> each.collection().equals(collection)).count();
+    if (own > 0 && !Shares.allows(own + 1, pending.size() + 1L, MAX_PENDING)) {
+      throw new TidemarkException(
+          ErrorCode.OVERLOADED, "too many calls wait for the drafts of " + collection);
+    }
   }
 
   /** Tries the waiting calls again. */
@@ -301,8 +312,7 @@ public final class Drafts {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "a collection has at most " + MAX_DRAFTS + " drafts; publish or discard one first");
-    } else if (planner.catalog().tailBytesWithCopies() + collection.state().tail().all().heapBytes()
-        > planner.settings().tailBytes()) {
+    } else if (!planner.heap().hasRoomToForkTail(collection.state())) {
       collection.jobs().flushes().want();
       throw new TidemarkException(
           ErrorCode.BACKLOG,
@@ -310,6 +320,7 @@ public final class Drafts {
               + collection.name()
               + " wait for the store for another draft to copy them");
     } else {
+      planner.heap().admitNew(spec);
       begin(new CatalogRecord.Drafted(spec, call.fromCurrent(), call.follow()));
     }
   }

@@ -37,6 +37,16 @@ public record PlannerSettings(
     return Math.max(checkpointBytes / 8, MIN_RECEIPTS);
   }
 
+  /** How much of a coordinator's heap all fields, settings and synonyms may take. */
+  public long definitionBytes() {
+    return checkpointBytes;
+  }
+
+  /** How many collections and drafts a cell may have: one for each 10 KiB of heap. */
+  public long collections() {
+    return checkpointBytes / checkpointsIn(10 << 10);
+  }
+
   /** How much of a coordinator's heap all tails may take. */
   public long tailBytes() {
     return Math.min(checkpointBytes / 2, MAX_TAIL_BYTES);

@@ -22,6 +22,7 @@ public final class PlannerState {
   private final Agenda agenda = new Agenda();
   private final UnusedFiles garbage;
   private final JobUploads uploads;
+  private final CatalogHeap heap;
   private long now;
   private long appendedAt;
   private long ticks;
@@ -35,12 +36,14 @@ public final class PlannerState {
     catalog.receipts().limitTo(settings.receipts());
     garbage = new UnusedFiles(advisers);
     uploads = new JobUploads(catalog);
+    heap = new CatalogHeap(catalog, settings);
     catalog.nodes().forEach(node -> nodes.put(node.info().id(), new NodeState(node, nodesKnown++)));
   }
 
   /** Makes a decision. It holds here at once, and elsewhere when the log has committed it. */
   public void record(CatalogRecord record) {
     catalog.replay(record);
+    heap.recorded(record);
     // Nobody waits for a version to be retired, so that costs no entry of its own.
     if (record instanceof CatalogRecord.Retired) {
       output.recordLazily(record);
@@ -94,6 +97,10 @@ public final class PlannerState {
 
   public Agenda agenda() {
     return agenda;
+  }
+
+  public CatalogHeap heap() {
+    return heap;
   }
 
   public JobUploads uploads() {

@@ -1,0 +1,188 @@
+package dev.tidemark.core.planner.state;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.ChangesSinceFork;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.entry.Shares;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DefinitionParts;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.Version;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Charges what calls add to the catalog for good, or until a worker builds it: collections, their
+ * definitions, and the small writes that drafts and checkpoints copy from a tail. The catalog is on
+ * every coordinator's heap, and is read again at each start, so one that outgrew the heap would
+ * stop the cell for good ({@code HeapSharesTest}).
+ *
+ * <p>Charges are read from the collections' states, so no door can forget to book or free one. A
+ * record only marks its collection, which is weighed when a call next asks for room. Nothing that
+ * the catalog already has is ever refused.
+ */
+public final class CatalogHeap {
+  /** The last part in so many of the room for definitions is kept for small ones. */
+  private static final int SMALL_SHARE = 4;
+
+  private static final long SMALL_BYTES = 8 << 10;
+
+  /**
+   * What one collection or draft holds.
+   *
+   * @param unbuilt the lines in its checkpoints and its changes since the fork, which workers will
+   *     take to the store
+   * @param start the lines that it began with, if it is a draft. It keeps those until it goes.
+   */
+  private record Account(List<Object> parts, long unbuilt, long start) {
+    static final Account NONE = new Account(List.of(), 0, 0);
+  }
+
+  private final Catalog catalog;
+  private final PlannerSettings settings;
+  private final Map<String, Account> accounts = new HashMap<>();
+  private final DefinitionParts definitions = new DefinitionParts();
+  private Set<String> changed = new HashSet<>();
+  private long unbuilt;
+  private long starts;
+
+  CatalogHeap(Catalog catalog, PlannerSettings settings) {
+    this.catalog = catalog;
+    this.settings = settings;
+    catalog.collections().forEach(state -> changed.add(state.spec().name()));
+  }
+
+  void recorded(CatalogRecord record) {
+    switch (record) {
+      case CatalogRecord.Dropped r -> book(r.collection());
+      case CatalogRecord.OfTail _ -> {}
+      case CatalogRecord.OfCollection r -> changed.add(r.collection());
+      case CatalogRecord.Created r -> changed.add(r.spec().name());
+      case CatalogRecord.Drafted r -> changed.add(r.spec().name());
+      case CatalogRecord.Staged r -> changed.add(r.name());
+      case CatalogRecord.CollectionRestored r -> changed.add(r.state().spec().name());
+      default -> {}
+    }
+  }
+
+  /** Refuses a new collection or draft for which there is no room. */
+  public void admitNew(CollectionSpec spec) {
+    if (catalog.collections().size() >= settings.collections()) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          "the coordinators have room for %d collections and drafts; drop some, add a cell, or give every coordinator a larger heap"
+              .formatted(settings.collections()));
+    }
+    admitParts(spec, List.of());
+  }
+
+  /** Refuses a definition that takes more than the one that it replaces, and does not fit. */
+  public void admitDefinition(CollectionSpec old, CollectionSpec wanted) {
+    var replaced = new ArrayList<>(DefinitionParts.of(old));
+    replaced.removeAll(DefinitionParts.of(wanted));
+    admitParts(wanted, replaced);
+  }
+
+  private void admitParts(CollectionSpec wanted, List<Object> replaced) {
+    bookChanged();
+    long growth = definitions.addedBy(DefinitionParts.of(wanted)) - definitions.freedBy(replaced);
+    long room = settings.definitionBytes();
+    if (definitions.addedBy(DefinitionParts.of(wanted)) > SMALL_BYTES) {
+      room -= room / SMALL_SHARE;
+    }
+
+    long lack = definitions.bytes() + growth - room;
+    if (growth > 0 && lack > 0) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          "the coordinators lack %d bytes for the fields, settings and synonyms of %s; shorten or drop others, or give every coordinator a larger heap"
+              .formatted(lack, wanted.name()));
+    }
+  }
+
+  /** Whether a publish or rollback may move the collection's tail into a checkpoint. */
+  public boolean hasRoomToKeepTail(CollectionState state) {
+    bookChanged();
+    return fitsTail(state, Account::unbuilt, unbuilt, settings.checkpointBytes());
+  }
+
+  /** Whether a draft may begin with the collection's tail. */
+  public boolean hasRoomToForkTail(CollectionState state) {
+    bookChanged();
+    return catalog.tailBytesWithCopies() + state.tail().all().heapBytes() <= settings.tailBytes()
+        && fitsTail(state, Account::start, starts, settings.tailBytes());
+  }
+
+  private boolean fitsTail(
+      CollectionState state, ToLongFunction<Account> kind, long taken, long room) {
+    String name = state.spec().name();
+    long tail = state.tail().all().heapBytes();
+    long own =
+        Stream.concat(Stream.of(name), catalog.draftsOf(name).stream())
+            .map(each -> accounts.getOrDefault(each, Account.NONE))
+            .mapToLong(kind)
+            .sum();
+    return tail == 0 || Shares.allows(own + tail, taken + tail, room);
+  }
+
+  private void bookChanged() {
+    changed.forEach(this::book);
+    changed = new HashSet<>();
+  }
+
+  private void book(String name) {
+    Account old = Objects.requireNonNullElse(accounts.remove(name), Account.NONE);
+    catalog.collection(name).ifPresent(state -> accounts.put(name, weigh(state)));
+    Account now = accounts.getOrDefault(name, Account.NONE);
+
+    definitions.hold(now.parts());
+    definitions.release(old.parts());
+    unbuilt += now.unbuilt() - old.unbuilt();
+    starts += now.start() - old.start();
+  }
+
+  private static Account weigh(CollectionState state) {
+    return new Account(
+        partsOf(state),
+        state.checkpoints().stream().mapToLong(each -> cutBytes(each.rows())).sum()
+            + state.sinceFork().map(ChangesSinceFork::loggedBytes).orElse(0L),
+        state.sinceFork().map(each -> cutBytes(each.start())).orElse(0L));
+  }
+
+  private static long cutBytes(SavedRows rows) {
+    return rows.hasCut() ? rows.pieces().getLast().content().loggedBytes() : 0;
+  }
+
+  /** Each once. Its checkpoints' definitions are charged with the checkpoints. */
+  private static List<Object> partsOf(CollectionState state) {
+    Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
+    parts.addAll(DefinitionParts.of(state.spec()));
+    for (Version version : List.of(state.current(), state.newest())) {
+      if (version.definition() != null) {
+        parts.addAll(DefinitionParts.of(version.definition()));
+      }
+    }
+    for (Waiting change : state.waiting()) {
+      if (change instanceof Waiting.Seal seal && seal.transfer() != null) {
+        parts.addAll(DefinitionParts.of(seal.transfer().spec()));
+      }
+    }
+    state.sinceFork().stream()
+        .flatMap(each -> Stream.of(each.start().spec(), each.source(), each.taken()))
+        .forEach(spec -> parts.addAll(DefinitionParts.of(spec)));
+    return List.copyOf(parts);
+  }
+}
