@@ -87,6 +87,33 @@ class VectorRecallTest extends ShelfTest {
     assertThat(found).isGreaterThanOrEqualTo(190);
   }
 
+  @Test
+  void promotingTheFirstHitsOfAGraphChangesNothing() throws IOException {
+    var field = new Field("look", FieldType.VECTOR, DIMENSIONS);
+    shelf.rules =
+        new BuildRules(CreateRequest.of(1, 1, List.of(field)).toSpec("c"), 0, 64 << 20, 1 << 20);
+    var parser = new RowParser(shelf.spec());
+    shelf.seal(
+        IntStream.range(0, ROWS)
+            .mapToObj(n -> parser.row("p" + n, Map.of("look", scattered())))
+            .toList());
+    shelf.compact(_ -> true, shelf.spec().allShards(), true);
+    Slice walked = shelf.slice();
+    for (int n = 0; n < 100; n++) {
+      SearchRequest plain = nearest(scattered());
+      List<String> ids = shelf.search(walked, plain).hits().stream().map(Hit::id).toList();
+      var promoting = shelf.search(walked, plain.toBuilder().promote(ids.subList(0, 3)).build());
+      assertThat(promoting.hits()).map(Hit::id).isEqualTo(ids);
+      assertThat(promoting.total()).isEqualTo(ROWS);
+    }
+  }
+
+  private float[] scattered() {
+    var vector = new float[DIMENSIONS];
+    IntStream.range(0, DIMENSIONS).forEach(d -> vector[d] = (float) random.nextGaussian());
+    return vector;
+  }
+
   private float[] inCluster(int cluster) {
     var centre = new SplittableRandom(~cluster);
     var vector = new float[128];

@@ -51,7 +51,7 @@ final class Collector {
   private final IdMerge byId;
   private final @Nullable NearestRows nearest;
 
-  /** Whether groups or cosines need every match put through {@link #block}. */
+  /** Whether groups, cosines or promoted rows need every match put through {@link #block}. */
   private final boolean readsEachMatch;
 
   private FixedBitSet marks = new FixedBitSet(1);
@@ -80,7 +80,7 @@ final class Collector {
         query.wantedUngrouped() == 0 ? null : new TopHits(context, query.wantedUngrouped(), false);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
-    readsEachMatch = groupBy != null || query.comparesEveryVector();
+    readsEachMatch = groupBy != null || query.comparesEveryVector() || (vector != null && !query.promoted().ids().isEmpty());
     if (vector == null || query.isHybrid() || level == Matches.PROMOTED) {
       nearest = null;
     } else {
@@ -279,6 +279,13 @@ final class Collector {
         }
         block.drop(promotedRows);
         count();
+      } else if (nearest != null && !promotedRows.isEmpty()) {
+        int[] all = Arrays.copyOf(block.rows, block.size);
+        block.drop(promotedRows);
+        count();
+        block.size = all.length;
+        System.arraycopy(all, 0, block.rows, 0, all.length);
+        rank();
       } else {
         block.drop(promotedRows);
         count();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds the level of the {@link PromotedIds} to a search, and keeps their rows out of its others.
  * Most searches are shown them as dead. A query must loosen just as it would without {@code
- * promote}, so its collectors drop them only once it has taken its census.
+ * promote}, so its collectors drop them only once it has taken its census. Likewise, a graph is walked with them ({@code VectorRecallTest}).
  */
 final class PromotingSearch implements SegmentSearch {
   private record Found(OpenSegment segment, int row) {}
@@ -66,7 +66,7 @@ final class PromotingSearch implements SegmentSearch {
     collector.enter(segment, dead);
     collector.countUnranked(rows, row -> passing.put(placeOfRow.get(row), new Found(segment, row)));
     collector.leave();
-    if (query.loosens()) {
+    if (query.loosens() || query.request().vector() != null) {
       context.promotedRows.or(rows);
       others.visit(segment, shards, dead);
       context.promotedRows.clear();
