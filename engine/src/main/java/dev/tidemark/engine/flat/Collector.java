@@ -80,7 +80,10 @@ final class Collector {
         query.wantedUngrouped() == 0 ? null : new TopHits(context, query.wantedUngrouped(), false);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
-    readsEachMatch = groupBy != null || query.comparesEveryVector() || (vector != null && !query.promoted().ids().isEmpty());
+    readsEachMatch =
+        groupBy != null
+            || query.comparesEveryVector()
+            || (vector != null && !query.promoted().ids().isEmpty());
     if (vector == null || query.isHybrid() || level == Matches.PROMOTED) {
       nearest = null;
     } else {

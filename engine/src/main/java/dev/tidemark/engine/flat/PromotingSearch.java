@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds the level of the {@link PromotedIds} to a search, and keeps their rows out of its others.
  * Most searches are shown them as dead. A query must loosen just as it would without {@code
- * promote}, so its collectors drop them only once it has taken its census. Likewise, a graph is walked with them ({@code VectorRecallTest}).
+ * promote}, so its collectors drop them only once it has taken its census. Likewise, a graph is
+ * walked with them ({@code VectorRecallTest}).
  */
 final class PromotingSearch implements SegmentSearch {
   private record Found(OpenSegment segment, int row) {}

@@ -195,7 +195,10 @@ public final class Merge {
     return matches.level() >= Matches.ALL_WORDS;
   }
 
-  /** A search with a vector ranks promoted rows among the others too, so that those keep their places. */
+  /**
+   * A search with a vector ranks promoted rows among the others too, so that those keep their
+   * places.
+   */
   private List<Ranked> afterPromoted(List<Ranked> others) {
     if (query.promoted().ids().isEmpty()) {
       return others;

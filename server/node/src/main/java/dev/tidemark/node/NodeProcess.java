@@ -205,6 +205,7 @@ public final class NodeProcess implements AutoCloseable {
     shell.post(shell.keeper::beginStopping);
     try {
       http.drain();
+      http.close(); // No search may be answered after the last report.
       usage.finish();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

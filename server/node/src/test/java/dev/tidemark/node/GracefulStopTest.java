@@ -79,6 +79,22 @@ class GracefulStopTest {
   }
 
   @Test
+  void aStoppingNodeReportsEverySearchThatItAnswered() throws Exception {
+    rig.start("n1");
+    rig.seal(0, 10);
+    rig.serve(List.of(N1));
+    SearchRequest.Builder search = SearchRequest.builder().minVersion(1);
+    assertThat(rig.post("n1", search).get().statusCode()).isEqualTo(200);
+    long answered = 1;
+    for (Thread stop = Thread.ofPlatform().start(rig.nodes.get("n1")::stop); stop.isAlive(); ) {
+      int status =
+          rig.post("n1", search).thenApply(HttpResponse::statusCode).exceptionally(_ -> 0).get();
+      answered += status == 200 ? 1 : 0;
+    }
+    assertThat(rig.reportedSearches).hasValueGreaterThanOrEqualTo(answered);
+  }
+
+  @Test
   void aStopLetsARequestFinishAndRefusesOneThatWouldNever() throws Exception {
     rig.start("n1");
     Version first = rig.seal(0, 10);

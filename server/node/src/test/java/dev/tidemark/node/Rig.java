@@ -54,6 +54,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -94,6 +95,8 @@ final class Rig implements PeerServer.Events, AutoCloseable {
     ReplicaReport holding;
     Memory memory;
   }
+
+  final AtomicLong reportedSearches = new AtomicLong();
 
   Rig(Path dir) throws IOException {
     this.dir = dir;
@@ -318,6 +321,10 @@ final class Rig implements PeerServer.Events, AutoCloseable {
 
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
+    if (call instanceof Call.ReportUsage report) {
+      report.used().forEach(used -> reportedSearches.addAndGet(used.searches()));
+      return CompletableFuture.completedFuture(call.replyType().cast(report.number()));
+    }
     if (call instanceof Call.WhichStore) {
       return CompletableFuture.completedFuture(call.replyType().cast(new Call.Store(MARK, true)));
     }

@@ -69,6 +69,10 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed> 
   record Early(CollectionSpec spec, CompletableFuture<List<Row>> rows) {}
 
   record Parsed(Request request, List<Row> rows) implements Write.Rows {
+    @Override
+    public int lines() {
+      return rows.size();
+    }
 
     @Override
     public boolean rewritesDeleted() {

@@ -40,11 +40,13 @@ class LargeAnswersTest {
         {"copies": 1, "shards": 4, "expected_bytes": 200000000, "fields": {"title": "text",
          "brand": "keyword", "price": "double", "look": {"type": "vector", "dimensions": 2}}}""";
     new Http(cluster.url()).put("/v1/collections/shop", definition).ok();
-    String line = "{\"id\":\"p%03d\",\"title\":\"oak%s\",\"brand\":\"b%d\",\"look\":[10,%d]}";
     for (int from = 0; from < ROWS; from += 20) {
       String lines =
           IntStream.range(from, from + 20)
-              .mapToObj(n -> line.formatted(n, ".".repeat(500_000), n / 2, n))
+              .mapToObj(
+                  n ->
+                      "{\"id\":\"p%03d\",\"title\":\"oak%s\",\"brand\":\"b%d\",\"look\":[10,%d]}"
+                          .formatted(n, ".".repeat(500_000), n / 2, n))
               .collect(joining("\n"));
       client.write("shop", lines.getBytes(UTF_8), "from " + from);
     }

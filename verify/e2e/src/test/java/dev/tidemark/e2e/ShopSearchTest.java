@@ -84,7 +84,7 @@ class ShopSearchTest {
     Stream<String> ids = IntStream.range(0, 14).mapToObj(n -> "--id=p" + n);
     Stream<String> start =
         Stream.of("search", "flags", saved, "--json", "--request={\"ids\": [\"p20\"]}");
-    assertThat(answerOf(Stream.concat(start, ids).toArray(String[]::new)).hits()).hasSize(15);
+    assertThat(answerOf(Stream.concat(start, ids).toArray()).hits()).hasSize(15);
 
     SearchResponse page =
         answerOf(
@@ -105,7 +105,7 @@ class ShopSearchTest {
     assertThat(page.hits().getFirst().row().tree().propertyNames()).containsOnly("brand", "price");
   }
 
-  private SearchResponse answerOf(String... command) {
+  private SearchResponse answerOf(Object... command) {
     return Json.read(cli.ok(command).getBytes(UTF_8), SearchResponse.class);
   }
 

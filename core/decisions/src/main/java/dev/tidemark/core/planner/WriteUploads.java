@@ -63,7 +63,8 @@ final class WriteUploads {
             latest.getOrDefault(attempts(collection, write, token), token),
             write.source(),
             write.matched(),
-            write.findsRows());
+            write.findsRows(),
+            write.lines());
   }
 
   void ended(String collection, Call.Write write) {

@@ -442,6 +442,7 @@ public sealed interface Call<R> {
    * @param token null for a job, which is planned for one collection id and runs in one process
    * @param matched null unless it is a delete by filter
    * @param findsRows whether its node has seen a row for each of its deletes that has a revision
+   * @param lines how many it has, or 0 if its sender does not say. Its seal has each id only once.
    */
   record Write(
       String key,
@@ -449,7 +450,18 @@ public sealed interface Call<R> {
       @Nullable WriteToken token,
       @Nullable SourcePosition source,
       @Nullable Matched matched,
-      boolean findsRows) {
+      boolean findsRows,
+      int lines) {
+    public Write(
+        String key,
+        long digest,
+        @Nullable WriteToken token,
+        @Nullable SourcePosition source,
+        @Nullable Matched matched,
+        boolean findsRows) {
+      this(key, digest, token, source, matched, findsRows, 0);
+    }
+
     public Write(
         String key,
         long digest,
@@ -466,6 +478,10 @@ public sealed interface Call<R> {
 
     public Write(String key, long digest, @Nullable WriteToken token) {
       this(key, digest, token, null);
+    }
+
+    public Write withLines(int count) {
+      return new Write(key, digest, token, source, matched, findsRows, count);
     }
 
     public boolean byFilter() {

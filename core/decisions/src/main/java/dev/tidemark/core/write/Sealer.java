@@ -112,7 +112,11 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
     Consumer<Change> submit =
         seal ->
             io.submit(
-                Call.Submit.of(rules.spec(), List.of(write.identity()), seal, false)
+                Call.Submit.of(
+                        rules.spec(),
+                        List.of(write.identity().withLines(rows.lines())),
+                        seal,
+                        false)
                     .droppingDeletes(drops),
                 outcome);
     io.build(rules, rows, new Outcome<>(submit, outcome.refused()));

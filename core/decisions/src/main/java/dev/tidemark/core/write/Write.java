@@ -16,6 +16,10 @@ public interface Write {
 
   /** A write's body, parsed. */
   interface Rows {
+    /** How many lines it has, or 0 if each is a row of its seal. */
+    default int lines() {
+      return 0;
+    }
 
     /** Whether it deletes a row and then writes it again. */
     default boolean rewritesDeleted() {

@@ -46,6 +46,7 @@ public final class ReplicaState {
   private List<ReplicaReport.Trouble> troubles = List.of();
 
   private long patchedBytes;
+  private long activeSince;
   private long stalledSince;
   private long lastStalledAt = -SAME_STALL_MS;
 
@@ -90,6 +91,7 @@ public final class ReplicaState {
   public void setActive(List<Copy> copies) {
     if (!active.equals(copies)) {
       active = List.copyOf(copies);
+      activeSince = collection.now();
       if (!activeShards.equals(Copy.shardsOf(active))) {
         restartFeed();
       }
@@ -98,6 +100,11 @@ public final class ReplicaState {
       // One that comes back has closed its slices meanwhile (PromotionTest).
       expected = expected.stream().filter(active::contains).toList();
     }
+  }
+
+  /** When its {@link #active} copies last changed. */
+  public long activeSince() {
+    return activeSince;
   }
 
   /** Whether its copies have been active ever since a version was chosen. */

@@ -129,7 +129,7 @@ public record CellView(
           new Problem(
               Problem.Kind.NO_WORKER,
               "",
-              "no worker is running, so writes fail and nothing is compacted",
+              "no worker is running, so large writes fail and nothing is compacted",
               "start a worker"));
     }
     totals.ofJobs().forEach(found);

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.status;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.jobs.CollectionJobs;
@@ -225,7 +226,8 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
           "nothing while the bytes fall; otherwise check the node and the store",
           Place.at(shard, copy.node()),
           report == null ? 0 : report.missingBytes(),
-          collection.now() - runtime.promotion().newestSince());
+          collection.now()
+              - Math.max(runtime.promotion().newestSince(), collection.of(copy).activeSince()));
     }
     List<Waiting> waiting = runtime.state().waiting();
     if (waiting.size() + collection.waitingEntries() > 0) {
@@ -267,7 +269,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
     }
     if (!hasWorkers) {
       findings.add(
-          Weight.BLOCKING,
+          Weight.blockingIf(awaitsAJob()),
           Cause.NO_WORKER,
           "segments need compacting or indexing, and no worker is running",
           "start a worker");
@@ -280,5 +282,21 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
               .formatted(jobs.running().size(), failure),
           "more workers would finish sooner");
     }
+  }
+
+  /**
+   * Whether a write or an order waits for a job. Otherwise small writes are saved and served
+   * without a worker, and the collection is not blocked ({@code StatusWaitsTest}).
+   */
+  private boolean awaitsAJob() {
+    CollectionState state = runtime.state();
+    return state.draft() != null
+        || runtime.gate().problem().isPresent()
+        || runtime.replicas().lagMs() >= Timing.STALL_MS
+        || state.current().pieces().stream()
+            .anyMatch(
+                piece ->
+                    (!piece.isSummary() && piece.segment().change() <= state.counters().rewrite())
+                        || !piece.content().indexes().stream().allMatch(state.spec()::wants));
   }
 }
