@@ -368,12 +368,11 @@ public final class Catalog {
   }
 
   private void countWrites(CatalogRecord.Saved saved) {
-    if (!saved.writes().isEmpty()) {
-      long rows =
-          saved.change() instanceof Change.Seal seal
-              ? seal.segments().stream().mapToLong(Content::rowCount).sum()
-              : 0;
-      countWrites(saved, saved.writes().size(), rows);
+    Written written =
+        Objects.requireNonNullElseGet(
+            saved.written(), () -> Written.byRowsOf(saved.change(), saved.writes().size()));
+    if (written.writes() > 0) {
+      countWrites(saved, written.writes(), written.lines());
     }
   }
 

@@ -139,6 +139,7 @@ public sealed interface CatalogRecord {
    * @param writes each gets a receipt with its own
    * @param sources the positions that its writes reach
    * @param external whether it is a compaction by a user's pipeline
+   * @param written what it adds to the collection's usage. It is null below feature level 2.
    */
   record Saved(
       String collection,
@@ -147,8 +148,20 @@ public sealed interface CatalogRecord {
       long digest,
       List<Write> writes,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sources,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean external)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean external,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Written written)
       implements OfCollection {
+    public Saved(
+        String collection,
+        Change change,
+        List<Long> keys,
+        long digest,
+        List<Write> writes,
+        Map<String, Long> sources,
+        @Nullable Boolean external) {
+      this(collection, change, keys, digest, writes, sources, external, null);
+    }
+
     public Saved(
         String collection, Change change, List<Long> keys, long digest, List<Write> writes) {
       this(collection, change, keys, digest, writes, Map.of(), null);
@@ -160,7 +173,11 @@ public sealed interface CatalogRecord {
     }
 
     public Saved with(Change other) {
-      return new Saved(collection, other, keys, digest, writes, sources, external);
+      return new Saved(collection, other, keys, digest, writes, sources, external, written);
+    }
+
+    public Saved countingAs(Written usage) {
+      return new Saved(collection, change, keys, digest, writes, sources, external, usage);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.FlushRules;
 import dev.tidemark.core.catalog.HistoryRules;
 import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.Written;
 import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.memory.Intake;
@@ -19,6 +20,7 @@ import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
@@ -86,6 +88,9 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
         && !(call.change() instanceof Change.Withdraw)
         && state.waiting().size() >= MAX_WAITING) {
       refuse(runtime, PushBack.waiting(runtime));
+    }
+    if (planner.catalog().level() >= FeatureLevels.SECOND) {
+      saved = saved.countingAs(Written.by(call));
     }
     superseded.forEach(runtime.losses()::discard);
     runtime.save(saved.with(carryOver.changing(runtime, call.change())));

@@ -8,7 +8,9 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.NamePage;
 import dev.tidemark.core.protocol.SearchUsage;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.status.CollectionUsage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +56,19 @@ class UsageTest {
     assertThat(used.storeBytes()).isEqualTo(content.lengthOf(content.rowCount()));
     assertThat(used.memoryBytes()).isEqualTo(2 * content.charge());
     assertThat(usage(rig).getLast().writes()).isZero();
+  }
+
+  @Test
+  void aJobThatLeavesNothingIsNoWrite() {
+    rig.write("a", MB);
+    rig.settle();
+    long before = usage(rig).getFirst().writes();
+    Piece all = rig.state("a").current().pieces().getFirst();
+    var emptied =
+        new Change.Compact(List.of(new Change.Input(all.id(), all.shards())), List.of(), false);
+    var key = List.of(new Call.Write("of a job", 0, null));
+    rig.call(Call.Submit.of(rig.state("a").spec(), key, emptied, false));
+    assertThat(usage(rig).getFirst().writes()).isEqualTo(before);
   }
 
   @Test
