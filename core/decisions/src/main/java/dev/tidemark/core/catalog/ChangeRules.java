@@ -69,7 +69,7 @@ public final class ChangeRules {
     if (state.opening() != null
         && !(change instanceof Change.Seal || change instanceof Change.Flush)
         && !(change instanceof Change.Withdraw)
-        && OpaqueCompaction.sealAmendedBy(state, change).isEmpty()) {
+        && OpaqueCompaction.sealAmendedBy(state, change).isEmpty() && Alterations.fillingSwappedBy(state, change).isEmpty()) {
       throw conflict(BEING_REPLACED);
     }
   }
@@ -424,7 +424,7 @@ public final class ChangeRules {
       throw bad("the swap names a field that has no index");
     }
     checkSettings(state.spec(), swap.index());
-    if (state.current().piece(swap.segment()).isEmpty()) {
+    if (state.current().piece(swap.segment()).isEmpty() && Alterations.fillingSwappedBy(state, swap).isEmpty()) {
       throw conflict("segment " + swap.segment() + " is not in current");
     }
     requireUnaltered(state, Stream.of(swap.segment()));

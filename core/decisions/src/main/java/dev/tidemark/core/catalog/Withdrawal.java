@@ -15,11 +15,14 @@ import java.util.TreeMap;
  * @param from the waiting seal that has it: itself, or the one that fills a draft with a copy of it
  */
 public record Withdrawal(Waiting.Seal from, long number) {
-  /** Empty unless something of the seal with that number waits. */
+  /**
+   * Empty unless something of the seal with that number waits, if only its position. One that was
+   * compacted to nothing kept its source's earlier seals from being withdrawn ({@code RefusedFilesTest}).
+   */
   public static Optional<Withdrawal> of(CollectionState state, long number) {
     for (Waiting change : state.waiting()) {
       if (change instanceof Waiting.Seal seal
-          && ((seal.number() == number && !seal.alterations().isEmpty())
+          && ((seal.number() == number && !(seal.alterations().isEmpty() && sourcesOf(seal).isEmpty()))
               || seal.segments().stream().anyMatch(it -> it.change() == number))) {
         return Optional.of(new Withdrawal(seal, number));
       }
@@ -84,8 +87,13 @@ public record Withdrawal(Waiting.Seal from, long number) {
   /** Whether a draft may have got the seal from its collection. */
   boolean isCollectionsIn(CollectionState state) {
     Draft draft = state.draft();
-    return draft != null
-        && (objects().isEmpty() ? draft.mirrors() : !Draft.uploadedFor(state, objects()));
+    if (draft == null || !sourcesOf(from).isEmpty()) {
+return false;
+}
+// A compaction's outputs say nothing of whose seal they are in.
+List<Segment> sealed = from.segments().stream().filter(it -> it.origin() == Segment.Origin.SEAL).toList();
+List<StoredObject> files = from.with(sealed, from.alterations()).objects();
+return from.opensEdition() || (files.isEmpty() ? draft.mirrors() : !Draft.uploadedFor(state, files));
   }
 
   private static Set<Long> segmentsOf(Waiting.Seal seal) {

@@ -113,7 +113,10 @@ final class OpaquePipeline {
   }
 
   void refuseOldestChangeOf(String name) {
-    StoredObject file = state(name).waiting().getFirst().objects().getFirst();
+    refuse(name, state(name).waiting().getFirst().objects().getFirst());
+}
+
+void refuse(String name, StoredObject file) {
     node.troubled = name;
     node.troubles = List.of(new ReplicaReport.Trouble(file, false, "no", 0, true));
     rig.report(node);
@@ -145,7 +148,7 @@ final class OpaquePipeline {
     return pieces.stream().sorted(Comparator.comparingLong(it -> it.segment().change())).toList();
   }
 
-  private Content file(String name, List<Long> batches) {
+  Content file(String name, List<Long> batches) {
     Content content = rig.content(name, ShardSet.of(0), 1, 1_000);
     files.put(content.rows(), batches);
     return content;

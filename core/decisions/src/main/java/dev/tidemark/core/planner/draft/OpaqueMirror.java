@@ -51,7 +51,7 @@ record OpaqueMirror(PlannerState planner, CollectionRuntime draft) {
     }
     if (own.isEmpty() && twins.hasSavedAllNamedBy(change)) {
       // It is only slower than its collection. A publish got 409 for that (OpaqueHistoryTest).
-      draft.unloaded().skipFollowed();
+      draft.unloaded().skipFollowed(before.waiting().stream().filter(Waiting.Seal.class::isInstance).flatMap(it -> it.objects().stream()).collect(Collectors.toSet()));
       own = new Replacements(before, draft.state()).inDraft(change);
     }
     Boolean external = change instanceof Change.Compact ? true : null;

@@ -58,8 +58,12 @@ record Replacements(CollectionState collection, CollectionState draft) {
             .allMatch(id -> saved.contains(Twin.of(named.piece(id).orElseThrow())));
   }
 
-  /** A swap goes with a segment that is being compacted, which the draft may have done already. */
-  boolean isMoot(Change change) {
+  /** A swap goes with a segment that is being compacted, which the draft may have done already. The withdrawal of an empty seal only moves positions. */
+boolean isMoot(Change change) {
+if (change instanceof Change.Withdraw(long number)) {
+Waiting.Seal seal = Withdrawal.of(collection, number).orElseThrow().from();
+return seal.segments().isEmpty() && seal.alterations().isEmpty();
+}
     return change instanceof Change.Swap swap
         && ChangeRules.taken(collection).containsKey(swap.segment());
   }

@@ -239,6 +239,15 @@ public final class Losses {
     collection.record(new CatalogRecord.Discarded(collection.name(), replacement.number()));
   }
 
+  /**
+   * Unloads a seal whose files are about to change. The verdict on its old ones gave a publish a
+   * final 409 while the new ones loaded ({@code RefusedFilesTest}).
+   */
+  public void tryAfresh(Waiting seal) {
+    unload(seal);
+    promotion.forgetRefusalOf(seal);
+  }
+
   /** Has the nodes let go of a change, which goes on waiting. */
   public void unload(Waiting change) {
     takeOutOfNext(change);

@@ -233,7 +233,11 @@ public final class Promotion {
     trials.refusedAlone(change.number());
   }
 
-  /** Whether an engine has refused to load it, or to open a next that had no other change. */
+  void forgetRefusalOf(Waiting change) {
+trials.forgetRefusalOf(change.number());
+}
+
+/** Whether an engine has refused to load it, or to open a next that had no other change. */
   boolean wasRefusedAlone(Waiting change) {
     return trials.wasRefusedAlone(change.number());
   }

@@ -42,7 +42,11 @@ final class Trials {
     refusedAlone.add(change);
   }
 
-  boolean wasRefusedAlone(long change) {
+  void forgetRefusalOf(long change) {
+refusedAlone.remove(change);
+}
+
+boolean wasRefusedAlone(long change) {
     return refusedAlone.contains(change);
   }
 

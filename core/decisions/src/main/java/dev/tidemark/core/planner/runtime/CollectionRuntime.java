@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.runtime;
 
+import dev.tidemark.core.catalog.Alterations;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.OpaqueCompaction;
@@ -160,11 +161,12 @@ public record CollectionRuntime(
     hold();
   }
 
-  /** Records a change. A seal that it takes segments from leaves next, and asks for room anew. */
+  /** Records a change. A seal whose files it changes leaves next, and asks for room anew. */
   public void save(CatalogRecord.Saved saved) {
-    OpaqueCompaction.sealAmendedBy(state(), saved.change()).ifPresent(losses::unload);
+    OpaqueCompaction.sealAmendedBy(state(), saved.change()).ifPresent(losses::tryAfresh);
+Alterations.fillingSwappedBy(state(), saved.change()).ifPresent(losses::tryAfresh);
     if (saved.change() instanceof Change.Withdraw(long seal)) {
-      losses.unload(Withdrawal.of(state(), seal).orElseThrow().from());
+      losses.tryAfresh(Withdrawal.of(state(), seal).orElseThrow().from());
     }
     replicas.record(saved);
     if (state().spec().opaque() && saved.change() instanceof Change.Compact) {

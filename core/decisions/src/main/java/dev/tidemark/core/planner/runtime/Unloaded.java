@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.runtime;
 
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
@@ -160,15 +161,16 @@ public final class Unloaded {
   }
 
   /**
-   * Makes current what an opaque copy has got from its collection, up to its first own seal. The
-   * collection keeps what these replace until its engine has loaded them.
+   * Makes current what an opaque copy has got from its collection, which keeps what these replace
+   * until its engine has loaded them. It stops at the first seal that is the copy's own, or has one
+   * of the {@code unloaded} files, since that may have to be withdrawn ({@code RefusedFilesTest}).
    */
-  public void skipFollowed() {
-    boolean behindOwnSeal = false;
+  public void skipFollowed(Set<StoredObject> unloaded) {
+    boolean sealsStay = false;
     for (Waiting change : collection.state().waiting()) {
       boolean own = Draft.uploadedFor(collection.state(), change.objects());
-      behindOwnSeal |= own && change instanceof Waiting.Seal;
-      boolean stays = change instanceof Waiting.Seal ? behindOwnSeal : own;
+      sealsStay |= change instanceof Waiting.Seal && (own || change.objects().stream().anyMatch(unloaded::contains));
+      boolean stays = change instanceof Waiting.Seal ? sealsStay : own;
       if (!stays && collection.waitingNumbers().contains(change.number())) {
         skip(List.of(change), 0);
       }
