@@ -1,5 +1,6 @@
 package dev.tidemark.api;
 
+import tools.jackson.core.ObjectReadContext;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Index;
@@ -99,6 +100,16 @@ public final class Json {
   /** Reads a reply's body. Its rows are copied as they are, and not parsed and written again. */
   public static <T> T readReply(byte[] body, Class<T> type) {
     return REPLIES.readerFor(type).withAttribute(RawJson.SOURCE, body).readValue(body);
+  }
+
+  /**
+   * The same for JSON whose keys may be data. A shared factory keeps thousands of the keys that it
+   * has seen, however long they are ({@code JsonOutlineTest}).
+   */
+  public static <T> T readForeign(byte[] body, Class<T> type) {
+    try (JsonParser in = REPLIES.tokenStreamFactory().copy().createParser(ObjectReadContext.empty(), body)) {
+      return REPLIES.readerFor(type).withAttribute(RawJson.SOURCE, body).readValue(in);
+    }
   }
 
   public static byte[] write(Object value) {

@@ -230,7 +230,7 @@ public final class EngineProcess implements AutoCloseable {
   private void received(OutputLines rest) throws IOException {
     byte[] line = rest.readNBytes(MAX_REPLY_BYTES);
     boolean tooLong = rest.hasMoreInLine();
-    Optional<Reply> parsed = tooLong ? skim(line, rest).flatMap(EngineProcess::parse) : parse(line);
+    Optional<Reply> parsed = parse(tooLong ? JsonOutline.of(line, rest) : line);
     Unanswered call = parsed.map(Reply::id).map(unanswered::get).orElse(null);
     if (call == null) {
       log(line);
@@ -275,31 +275,6 @@ public final class EngineProcess implements AutoCloseable {
     }
   }
 
-  /**
-   * A line with null for all but its version and id, which may come after the result. Read whole,
-   * one large result ended the node ({@code SupervisedEngineTest}).
-   */
-  private static Optional<byte[]> skim(byte[] start, InputStream rest) {
-    var members = new HashMap<String, Object>();
-    try (JsonParser in =
-        Json.REPLIES.createParser(new SequenceInputStream(new ByteArrayInputStream(start), rest))) {
-      in.nextToken();
-      for (String name = in.nextName(); name != null; name = in.nextName()) {
-        in.nextToken();
-        switch (name) {
-          case "id" -> members.put(name, in.getValueAsLong());
-          case "jsonrpc" -> members.put(name, in.getValueAsString());
-          case "method", "result", "error" -> members.put(name, NULL);
-          default -> {}
-        }
-        in.skipChildren();
-      }
-      return Optional.of(Json.write(members));
-    } catch (JacksonException strayOutput) {
-      return Optional.empty();
-    }
-  }
-
   /** Bytes that are not UTF-8 must not reach a client. Most lines are ASCII, and need no copy. */
   private static byte[] wellFormed(byte[] line) {
     for (byte each : line) {
@@ -313,7 +288,7 @@ public final class EngineProcess implements AutoCloseable {
   /** A JSON logger's line may well have the call's id, so an id alone makes no reply. */
   private static Optional<Reply> parse(byte[] line) {
     try {
-      return Optional.ofNullable(Json.readReply(wellFormed(line), Members.class))
+      return Optional.ofNullable(Json.readForeign(wellFormed(line), Members.class))
           .filter(Members::isReply)
           .flatMap(
               members ->
