@@ -111,7 +111,7 @@ public final class NodeProcess implements AutoCloseable {
             merges,
             loader.parkedSlices(),
             threads,
-            loader::suspectFiles);
+            loader.files());
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches =
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);

@@ -1,5 +1,9 @@
 package dev.tidemark.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.tidemark.known.KnownBug;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.SearchRequest;
@@ -55,6 +59,42 @@ class DamagedFilesTest {
         reply = rig.post("n1", search).get();
       } while (reply.statusCode() != 200);
       assertThat(reply.body()).isEqualTo(right);
+    }
+  }
+
+  @Test
+  void aSearchThatAWriteIsMadeOfTakesNothingFromThem() throws Exception {
+    try (var rig = new Rig(dir)) {
+      serveWithADamagedId(rig);
+
+      assertThat(rig.searchVerified("n1", ids()).get().json()).asString(UTF_8).contains("r042").doesNotContain("r04!");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "DISK-2", fails = "the ids", race = true)
+  void noOtherSearchAnswersFromThem() throws Exception {
+    try (var rig = new Rig(dir)) {
+      serveWithADamagedId(rig);
+
+      assertThat(new String(rig.post("n1", ids()).get().body(), UTF_8)).as("the ids").doesNotContain("r04!");
+    }
+  }
+
+  private static SearchRequest.Builder ids() {
+    return SearchRequest.builder().select(List.of()).limit(ROWS).timeoutMs(30_000);
+  }
+
+  /** Only n1's file is damaged. */
+  private void serveWithADamagedId(Rig rig) throws IOException {
+    rig.start("n1", "n2");
+    StoredObject rows = rig.sealLarge(0, ROWS).pieces().getFirst().content().rows();
+    rig.serve(List.of(new Copy("n1", ShardSet.all(2)), new Copy("n2", ShardSet.all(2))));
+    int at = new String(rig.store.read(rows), ISO_8859_1).indexOf("r042");
+    assertThat(at).isPositive();
+    try (var bytes = new RandomAccessFile(fileOf(rows).toFile(), "rw")) {
+      bytes.seek(at);
+      bytes.writeBytes("r04!");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.node;
 
+import dev.tidemark.node.relay.Found;
+import dev.tidemark.node.relay.Forwarder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Json;
@@ -202,6 +204,12 @@ final class Rig implements PeerServer.Events, AutoCloseable {
     Connection connection = wire.connection(sessions.get(id).hello.node().address());
     Delivery.of(Map.of(object, bytes))
         .forEach(part -> connection.call(Delivery.METHOD, part, 30_000).join());
+  }
+
+  /** Searches as a delete by filter does that has come to another node. */
+  CompletableFuture<Found> searchVerified(String id, SearchRequest.Builder search) {
+    var request = new Forwarder.Request(SPEC.name(), search.build(), 0, true);
+    return wire.call(sessions.get(id).hello.node().address(), Forwarder.FORWARD, request, 60_000);
   }
 
   /** Has the next version leave out every segment so far. */

@@ -1,5 +1,6 @@
 package dev.tidemark.core.keeper;
 
+import java.util.stream.Stream;
 import dev.tidemark.core.entry.Digests;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.References;
@@ -213,6 +214,13 @@ public final class PinnedSnapshot<S> {
 
   public List<StoredObject> objects() {
     return Piece.objectsOf(pieces());
+  }
+
+  /** Once it is open: its objects, and those that were built for it or for what it extends. */
+  public Stream<StoredObject> objectsRead() {
+    return Stream.concat(
+        owner instanceof Extensions<S> of ? of.base.objectsRead() : objects().stream(),
+        Piece.objectsOf(patched).stream());
   }
 
   /** While it opens: the rows of the segments that its predecessor lacks, a measure of the work. */

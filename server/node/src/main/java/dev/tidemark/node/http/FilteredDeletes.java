@@ -152,7 +152,7 @@ final class FilteredDeletes {
   private SearchResponse pageOf(String collection, SearchRequest search, long saved) {
     var ended = new AtomicBoolean();
     CompletableFuture<byte[]> page =
-        service.search(new ClientSearch(collection, search, 0, ended::get));
+        service.search(new ClientSearch(collection, search, 0, ended::get, true));
     try {
       while (DraftName.isDraft(collection)
           && !page.thenApply(_ -> true).completeOnTimeout(false, LOOK_MS, MILLISECONDS).join()) {

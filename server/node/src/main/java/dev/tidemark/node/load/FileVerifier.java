@@ -1,5 +1,6 @@
 package dev.tidemark.node.load;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.cache.Hold;
 import java.io.IOException;
@@ -13,17 +14,42 @@ import java.util.function.Consumer;
  * Reads the files of loaded objects through, round after round. Searches read them unchecked, so
  * one that went bad gave wrong answers for as long as it was loaded ({@code DamagedFilesTest}).
  */
-final class FileVerifier implements AutoCloseable {
+final class FileVerifier implements LoadedFiles, AutoCloseable {
   private static final long PAUSE_MS = 5_000;
 
   /** Checksumming so much from the page cache takes a few hundredths of a core. */
   private static final double BYTES_PER_SECOND = 128 << 20;
 
-  private final Map<StoredObject, Hold> files = new ConcurrentHashMap<>();
+  /** Those who ask while one check runs share the next. */
+  private static final class Watched {
+    private final Hold file;
+    private final AtomicLong begun = new AtomicLong();
+    private long lastPassed;
+
+    Watched(Hold file) {
+      this.file = file;
+    }
+
+    boolean hasGoneBad() throws IOException {
+      long earlier = begun.get();
+      synchronized (this) {
+        if (lastPassed <= earlier) {
+          long check = begun.incrementAndGet();
+          if (file.hasGoneBad()) {
+            return true;
+          }
+          lastPassed = check;
+        }
+        return false;
+      }
+    }
+  }
+
+  private final Map<StoredObject, Watched> files = new ConcurrentHashMap<>();
   private final Semaphore hurried = new Semaphore(0);
   private final Thread thread =
       Thread.ofPlatform().daemon().name("verify-files").unstarted(this::run);
-  private Consumer<StoredObject> damaged = _ -> {};
+  private volatile Consumer<StoredObject> damaged = _ -> {};
 
   /** Tells {@code listener} of a bad file in each round, until that is forgotten. */
   void start(Consumer<StoredObject> listener) {
@@ -32,7 +58,7 @@ final class FileVerifier implements AutoCloseable {
   }
 
   void watch(StoredObject object, Hold file) {
-    files.put(object, file);
+    files.put(object, new Watched(file));
   }
 
   void forget(StoredObject object) {
@@ -40,7 +66,8 @@ final class FileVerifier implements AutoCloseable {
   }
 
   /** Has every file read as fast as the disk allows. */
-  void hurry() {
+  @Override
+public void suspect() {
     hurried.release();
   }
 
@@ -56,20 +83,21 @@ final class FileVerifier implements AutoCloseable {
   }
 
   private void verifyAll(boolean paced) throws InterruptedException {
-    for (Map.Entry<StoredObject, Hold> each : files.entrySet()) {
-      StoredObject object = each.getKey();
-      if (hasGoneBad(each.getValue()) && each.getValue().equals(files.get(object))) {
-        damaged.accept(object);
-      }
+    for (StoredObject object : files.keySet()) {
+isWhole(object);
       if (paced) {
         rest((long) (object.length() / BYTES_PER_SECOND * 1e9));
       }
     }
   }
 
-  private static boolean hasGoneBad(Hold file) {
-    try {
-      return file.hasGoneBad();
+  @Override
+public boolean isWhole(StoredObject object) {
+Watched file = files.get(object);
+try {
+if (file == null || !file.hasGoneBad()) { return true; }
+if (file.equals(files.get(object))) { damaged.accept(object); }
+return false;
     } catch (IOException _) {
       return false; // It could not tell. The next round tries again.
     }

@@ -139,9 +139,8 @@ public final class Loader implements AutoCloseable {
     return cache.damage();
   }
 
-  /** Says that some mapped file could not be read, so that it is looked for at once. */
-  public void suspectFiles() {
-    verifier.hurry();
+  public LoadedFiles files() {
+return verifier;
   }
 
   /** Starts a load, and gives {@code ended} null or why it failed, perhaps before it returns. */

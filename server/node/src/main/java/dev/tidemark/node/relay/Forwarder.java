@@ -39,12 +39,13 @@ public final class Forwarder {
    * A forwarded search.
    *
    * @param waiter names one that waits for a change, so that it can be withdrawn; otherwise 0
+   * @param verified whether the nodes must verify the files that they read for it
    */
   public record Request(
       String collection,
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           SearchCall search,
-      long waiter) {}
+      long waiter, boolean verified) {}
 
   public static final Method<Request, Found> FORWARD =
       new Method<>(41, Codec.of(Request.class), Found.CODEC);
@@ -77,11 +78,11 @@ public final class Forwarder {
   }
 
   public CompletableFuture<Found> toEntry(
-      String collection, SearchCall search, BooleanSupplier hungUp) {
+      String collection, SearchCall search, BooleanSupplier hungUp, boolean verified) {
     if (search.minChange() == 0) {
-      return toEntry(new Request(collection, search, 0));
+      return toEntry(new Request(collection, search, 0, verified));
     }
-    var request = new Request(collection, search, ThreadLocalRandom.current().nextLong() | 1);
+    var request = new Request(collection, search, ThreadLocalRandom.current().nextLong() | 1, verified);
     CompletableFuture<Found> answer = toEntry(request);
     Runnable check =
         () -> {
@@ -130,7 +131,7 @@ public final class Forwarder {
   /** Sends a pinned cursor's page to the entry that holds its pin. */
   public CompletableFuture<Found> toPin(String node, String collection, SearchCall search) {
     long deadlineMs = wire.nowMs() + search.timeoutMs();
-    return call(node, new Request(collection, search, 0), deadlineMs)
+    return call(node, new Request(collection, search, 0, false), deadlineMs)
         .exceptionallyCompose(
             failure ->
                 Failures.refusal(failure).code() == ErrorCode.UNAVAILABLE && link.isConnected()

@@ -9,6 +9,11 @@ import java.util.function.BooleanSupplier;
  * @param request has not been checked against its collection
  * @param waitedMs how much of its timeout went on waiting for that turn
  * @param hungUp whether its client has gone, which any thread may ask
+ * @param verified whether a write will be made of the answer, so that each node must verify the
+ *     files that it has read
  */
-public record ClientSearch(
-    String collection, SearchCall request, long waitedMs, BooleanSupplier hungUp) {}
+public record ClientSearch(String collection, SearchCall request, long waitedMs, BooleanSupplier hungUp, boolean verified) {
+  public ClientSearch(String collection, SearchCall request, long waitedMs, BooleanSupplier hungUp) {
+    this(collection, request, waitedMs, hungUp, false);
+  }
+}

@@ -1,5 +1,7 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.node.load.LoadedFiles;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.SearchCall;
@@ -35,6 +37,7 @@ public final class ShardServer implements Turns.Cores {
    *
    * @param length of the tail on top of the views
    * @param round nothing for the first, and then how far each search has loosened
+   * @param verified see {@link ClientSearch#verified}
    */
   public record Request(
       String collection,
@@ -43,7 +46,7 @@ public final class ShardServer implements Turns.Cores {
       Lease.@Nullable Id lease,
       SearchCall search,
       List<Loosening> round,
-      long timeoutMs) {}
+      long timeoutMs, boolean verified) {}
 
   /** One part for each of the views, and how many searches wait here. */
   public record Reply(List<Part<ShardResult>> parts, int backlog) {}
@@ -65,7 +68,7 @@ public final class ShardServer implements Turns.Cores {
       Function<CollectionSpec, EngineSearch> compile,
       boolean forPeer,
       long deadlineNanos,
-      BooleanSupplier unwanted) {
+      BooleanSupplier unwanted, boolean verified) {
     void requireWanted() {
       if (System.nanoTime() - deadlineNanos >= 0 || unwanted.getAsBoolean()) {
         throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + node);
@@ -84,9 +87,9 @@ public final class ShardServer implements Turns.Cores {
   private final Engines engines;
   private final EngineMerges merges;
   private final SearchThreads threads;
-  private final Runnable unreadable;
+  private final LoadedFiles files;
 
-  /** {@code unreadable} is run when a search could not read a mapped file. */
+  
   public ShardServer(
       String self,
       ViewKeeper<View> keeper,
@@ -94,8 +97,8 @@ public final class ShardServer implements Turns.Cores {
       EngineMerges merges,
       ParkedSlices parked,
       SearchThreads threads,
-      Runnable unreadable) {
-    this.unreadable = unreadable;
+      LoadedFiles files) {
+this.files = files;
     this.parked = parked;
     this.self = self;
     this.keeper = keeper;
@@ -149,7 +152,7 @@ public final class ShardServer implements Turns.Cores {
             spec -> compile(spec, request.search(), request.round()),
             true,
             deadlineNanos,
-            () -> false),
+            () -> false, request.verified()),
         request.views(),
         request.lease());
   }
@@ -219,13 +222,29 @@ public final class ShardServer implements Turns.Cores {
     return CompletableFuture.completedFuture(slices.getFirst().spec())
         .thenCompose(
             spec -> ask.compile().apply(spec).search(new EngineSearch.Work(ask, slices, views)))
+.thenCompose(found -> ask.verified() ? verify(ask, slices).thenApply(_ -> found) : CompletableFuture.completedFuture(found))
         .whenComplete(
             (_, failure) -> {
               slices.forEach(PinnedSnapshot::release);
               if (failure != null && Failures.unwrap(failure) instanceof InternalError) {
-                unreadable.run();
+                files.suspect();
               }
             });
+  }
+
+  /**
+   * Reads the files of slices through, once they have been searched. A delete by filter saved what
+   * it had found in a damaged file, and so spared rows for good ({@code DamagedFilesTest}).
+   */
+  private CompletableFuture<Void> verify(Ask ask, List<PinnedSnapshot<View>> slices) {
+    return CompletableFuture.runAsync(() -> {
+      for (StoredObject object : slices.stream().flatMap(PinnedSnapshot::objectsRead).distinct().toList()) {
+        ask.requireWanted();
+        if (!files.isWhole(object)) {
+          throw new TidemarkException(ErrorCode.VIEW_NOT_HELD, "a file of these rows could not be verified on " + self);
+        }
+      }
+    }, Thread::startVirtualThread);
   }
 
   private CompletableFuture<Part<ShardResult>> searchParked(

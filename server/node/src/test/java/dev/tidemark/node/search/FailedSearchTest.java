@@ -1,5 +1,6 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.node.load.LoadedFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.entry.QueryRouter;
@@ -59,7 +60,7 @@ class FailedSearchTest {
         (PinnedSnapshot<View>) decided.get("open"),
         new Opened<>(new View.Named("view"), List.of()));
     var server =
-        new ShardServer("n1", keeper, null, null, null, null, () -> decided.put("verify", true));
+        new ShardServer("n1", keeper, null, null, null, null, noting(LoadedFiles.class));
     var ask =
         new ShardServer.Ask(
             "n1",
@@ -70,13 +71,13 @@ class FailedSearchTest {
             },
             false,
             0,
-            () -> false);
+            () -> false, false);
 
     assertThat(server.serve(ask, List.of(VIEWS), null)).isCompletedExceptionally();
 
     receive(new ToPeer.Command(SESSION, 1, List.of(), List.of("shop"), List.of(), null));
     ((Runnable) decided.get("post")).run();
-    assertThat(decided).containsKeys("verify", "close");
+    assertThat(decided).containsKeys("suspect", "close");
   }
 
   private void receive(ToPeer message) {
@@ -87,7 +88,9 @@ class FailedSearchTest {
   private <T> T noting(Class<T> io) {
     InvocationHandler note =
         (_, method, arguments) ->
-            arguments == null ? false : decided.put(method.getName(), arguments[0]);
+            {
+Object last = decided.put(method.getName(), arguments == null ? true : arguments[0]);
+return arguments == null ? false : last; };
     return io.cast(Proxy.newProxyInstance(io.getClassLoader(), new Class<?>[] {io}, note));
   }
 }
