@@ -1,6 +1,5 @@
 package dev.tidemark.api;
 
-import tools.jackson.core.ObjectReadContext;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Index;
@@ -13,6 +12,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -107,7 +107,8 @@ public final class Json {
    * has seen, however long they are ({@code JsonOutlineTest}).
    */
   public static <T> T readForeign(byte[] body, Class<T> type) {
-    try (JsonParser in = REPLIES.tokenStreamFactory().copy().createParser(ObjectReadContext.empty(), body)) {
+    try (JsonParser in =
+        REPLIES.tokenStreamFactory().copy().createParser(ObjectReadContext.empty(), body)) {
       return REPLIES.readerFor(type).withAttribute(RawJson.SOURCE, body).readValue(in);
     }
   }

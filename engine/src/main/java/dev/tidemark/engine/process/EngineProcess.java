@@ -6,11 +6,9 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.process.EngineException.Kind;
 import dev.tidemark.model.TidemarkException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -32,7 +30,6 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.JacksonIOException;
 
 /**

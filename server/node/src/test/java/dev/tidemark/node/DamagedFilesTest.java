@@ -2,12 +2,11 @@ package dev.tidemark.node;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.tidemark.known.KnownBug;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.Sort;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +67,10 @@ class DamagedFilesTest {
     try (var rig = new Rig(dir)) {
       serveWithADamagedId(rig);
 
-      assertThat(rig.searchVerified("n1", ids()).get().json()).asString(UTF_8).contains("r042").doesNotContain("r04!");
+      assertThat(rig.searchVerified("n1", ids()).get().json())
+          .asString(UTF_8)
+          .contains("r042")
+          .doesNotContain("r04!");
     }
   }
 
@@ -77,7 +80,9 @@ class DamagedFilesTest {
     try (var rig = new Rig(dir)) {
       serveWithADamagedId(rig);
 
-      assertThat(new String(rig.post("n1", ids()).get().body(), UTF_8)).as("the ids").doesNotContain("r04!");
+      assertThat(new String(rig.post("n1", ids()).get().body(), UTF_8))
+          .as("the ids")
+          .doesNotContain("r04!");
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.tidemark.node;
 
-import dev.tidemark.node.relay.Found;
-import dev.tidemark.node.relay.Forwarder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Json;
@@ -35,6 +33,8 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.node.http.HttpConfig;
+import dev.tidemark.node.relay.Forwarder;
+import dev.tidemark.node.relay.Found;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;

@@ -79,8 +79,8 @@ public final class Alterations {
   }
 
   /**
-   * The seal that fills an opaque draft, if it waits. That may be for good, for a bad file in it, so
-   * its segments can be changed as served ones can ({@code RefusedFilesTest}).
+   * The seal that fills an opaque draft, if it waits. That may be for good, for a bad file in it,
+   * so its segments can be changed as served ones can ({@code RefusedFilesTest}).
    */
   private static Optional<Waiting.Seal> fillingOf(CollectionState state) {
     return state.sinceFork().filter(_ -> state.spec().opaque()).map(_ -> state.opening());
@@ -88,7 +88,11 @@ public final class Alterations {
 
   /** That seal, if the change is a swap of one of its segments. The index goes straight into it. */
   public static Optional<Waiting.Seal> fillingSwappedBy(CollectionState state, Change change) {
-    return fillingOf(state).filter(seal -> change instanceof Change.Swap swap && seal.segments().stream().anyMatch(it -> it.id() == swap.segment()));
+    return fillingOf(state)
+        .filter(
+            seal ->
+                change instanceof Change.Swap swap
+                    && seal.segments().stream().anyMatch(it -> it.id() == swap.segment()));
   }
 
   /** Why the seal cannot be saved now, if it cannot. */

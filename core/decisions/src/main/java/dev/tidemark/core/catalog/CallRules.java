@@ -304,13 +304,17 @@ public final class CallRules {
     if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest())
         && catalog.receipts().find(shared).isEmpty()) {
       throw conflict(ANOTHER_BODY, receipt.change());
-}
-// The repeat of a withdrawn seal got 200, and was never served. Saved again, a late twin would
-// undo the withdrawal (RefusedFilesTest).
-if (spec.opaque() && unlessLost(spec, catalog.receipts().find(spec.id(), withdrawn(receipt.change()))) != null) {
-throw new TidemarkException(ErrorCode.CONFLICT,
-"this was saved as change %d, which has been withdrawn; send it with a new Idempotency-Key, and upload any files again".formatted(receipt.change()));
-}
+    }
+    // The repeat of a withdrawn seal got 200, and was never served. Saved again, a late twin would
+    // undo the withdrawal (RefusedFilesTest).
+    if (spec.opaque()
+        && unlessLost(spec, catalog.receipts().find(spec.id(), withdrawn(receipt.change())))
+            != null) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "this was saved as change %d, which has been withdrawn; send it with a new Idempotency-Key, and upload any files again"
+              .formatted(receipt.change()));
+    }
     return Optional.of(new Call.Saved(receipt.change(), true));
   }
 
@@ -389,10 +393,14 @@ throw new TidemarkException(ErrorCode.CONFLICT,
     List<CatalogRecord.Write> writes =
         call.writes().stream().map(write -> recorded(spec, write)).toList();
     if (call.change() instanceof Change.Withdraw(long seal)) {
-List<Long> mark = List.of(Receipts.key(spec.id(), withdrawn(seal)));
-return new CatalogRecord.Saved(spec.name(), call.change(), mark, 0, writes, Sources.of(call.writes()), null);
-}
-return new CatalogRecord.Saved( spec.name(), call.change(), fileKeys(call),
+      List<Long> mark = List.of(Receipts.key(spec.id(), withdrawn(seal)));
+      return new CatalogRecord.Saved(
+          spec.name(), call.change(), mark, 0, writes, Sources.of(call.writes()), null);
+    }
+    return new CatalogRecord.Saved(
+        spec.name(),
+        call.change(),
+        fileKeys(call),
         OF_FILE,
         writes,
         Sources.of(call.writes()),
@@ -419,11 +427,11 @@ return new CatalogRecord.Saved( spec.name(), call.change(), fileKeys(call),
   }
 
   /** The text of a withdrawal's second receipt, which outlasts that of its seal. */
-private static String withdrawn(long seal) {
-return "withdrawn " + seal;
-}
+  private static String withdrawn(long seal) {
+    return "withdrawn " + seal;
+  }
 
-private static String text(Call.Write write) {
+  private static String text(Call.Write write) {
     return "key " + write.key();
   }
 

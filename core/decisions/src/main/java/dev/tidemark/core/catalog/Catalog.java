@@ -188,6 +188,10 @@ public final class Catalog {
         edit(r, edit -> edit.openEdition(rows, 0));
       }
       case CatalogRecord.Checkpointed r -> checkpoint(r, SavedRows.of(get(r.collection())));
+      case CatalogRecord.CheckpointedServed r -> {
+        SavedRows rows = SavedRows.served(get(r.collection()));
+        edit(r, edit -> edit.keep(new Checkpoint(r.name(), rows, r.expiresAt())));
+      }
       case CatalogRecord.Spilled r -> edit(r, edit -> edit.spill(r.checkpoint(), r.file()));
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
       case CatalogRecord.Dropped(String name) -> revisions.drop(name, remove(name), uploadEpoch);
@@ -197,7 +201,7 @@ public final class Catalog {
         save(r);
         countWrites(r);
       }
-      case CatalogRecord.Positioned r -> edit(r, CollectionEdit::position);
+      case CatalogRecord.Positioned r -> edit(r, edit -> edit.position(level));
       case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
       case CatalogRecord.TailPromoted r ->
           edit(r, edit -> edit.promoteTail(r.length(), r.leaders()));
@@ -359,7 +363,7 @@ public final class Catalog {
     if (level >= FeatureLevels.SECOND
         && saved.change() instanceof Change.Seal
         && get(saved.collection()).spec().opaque()) {
-      edit.markMoved(saved.sources().keySet());
+      edit.markMoved(saved.sources());
     }
     edit.reach(saved.sources());
     receipts.charge(saved.collection(), saved.keys().size());

@@ -314,6 +314,10 @@ public sealed interface CatalogRecord {
   /** Keeps the collection's saved rows, in place of any checkpoint of that name. */
   record Checkpointed(String collection, String name, long expiresAt) implements OfCollection {}
 
+  /** The same for just the rows that an opaque collection serves. From feature level 2. */
+  record CheckpointedServed(String collection, String name, long expiresAt)
+      implements OfCollection {}
+
   /**
    * A file now has the {@link SavedRows#logged} objects of a checkpoint, which reads them there.
    */

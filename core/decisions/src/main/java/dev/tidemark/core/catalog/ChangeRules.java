@@ -5,6 +5,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -60,6 +61,7 @@ public final class ChangeRules {
       throw bad("the change names an object twice");
     }
     checkSegments(state, change);
+    requireUnmixed(state, change);
     if (change instanceof Change.Withdraw(long seal)) {
       checkPositions(catalog, state, Withdrawal.of(state, seal).orElseThrow());
     }
@@ -69,15 +71,29 @@ public final class ChangeRules {
     if (state.opening() != null
         && !(change instanceof Change.Seal || change instanceof Change.Flush)
         && !(change instanceof Change.Withdraw)
-        && OpaqueCompaction.sealAmendedBy(state, change).isEmpty() && Alterations.fillingSwappedBy(state, change).isEmpty()) {
+        && OpaqueCompaction.sealAmendedBy(state, change).isEmpty()
+        && Alterations.fillingSwappedBy(state, change).isEmpty()) {
       throw conflict(BEING_REPLACED);
     }
   }
 
   /** The rules but those of a change's files, for a draft that shares these with its collection. */
-  public static void checkShared(CollectionState draft, Change change) {
+  public static void checkShared(CollectionState draft, Change change, int level) {
     requireNoSwitch(draft, change);
     checkSegments(draft, change);
+    if (level < FeatureLevels.SECOND) {
+      requireUnmixed(
+          draft, change); // The collection has served that seal, but the copy cannot note it.
+    }
+  }
+
+  private static void requireUnmixed(CollectionState state, Change change) {
+    if (state.spec().opaque()
+        && change instanceof Change.Compact compact
+        && new OpaqueCompaction(state, compact.inputs()).mixesAWaitingSealInto(compact.outputs())) {
+      throw conflict(
+          "some inputs are of a seal that has not been served yet, and others are not of that seal");
+    }
   }
 
   private static void checkSegments(CollectionState state, Change change) {
@@ -95,11 +111,7 @@ public final class ChangeRules {
       case Change.Compact compact when isOfSummary(compact) -> checkSummary(state, compact);
       case Change.Compact compact when amends -> {
         requireUnaltered(state, compact.inputs().stream().map(Change.Input::segment));
-        if (new OpaqueCompaction(state, compact.inputs())
-            .mixesAWaitingSealInto(compact.outputs())) {
-          throw conflict(
-              "some inputs are of a seal that has not been served yet, and others are not of that seal");
-        }
+
         checkOutputs(state, compact);
       }
       case Change.Compact compact -> checkCompact(state, compact);
@@ -159,8 +171,13 @@ public final class ChangeRules {
         && !state.sources().isEmpty()
         && from.alterations().stream().allMatch(it -> it.objects().isEmpty())) {
       throw conflict(
-          "seal %d was saved before the upgrade was finalized, so the position before it is not known; %s"
-              .formatted(seal, orReplace));
+          "seal %d %s, so the position before it is not known; %s"
+              .formatted(
+                  seal,
+                  from.opensEdition()
+                      ? "came back with a rollback"
+                      : "was saved before the upgrade was finalized",
+                  orReplace));
     }
   }
 
@@ -424,7 +441,8 @@ public final class ChangeRules {
       throw bad("the swap names a field that has no index");
     }
     checkSettings(state.spec(), swap.index());
-    if (state.current().piece(swap.segment()).isEmpty() && Alterations.fillingSwappedBy(state, swap).isEmpty()) {
+    if (state.current().piece(swap.segment()).isEmpty()
+        && Alterations.fillingSwappedBy(state, swap).isEmpty()) {
       throw conflict("segment " + swap.segment() + " is not in current");
     }
     requireUnaltered(state, Stream.of(swap.segment()));

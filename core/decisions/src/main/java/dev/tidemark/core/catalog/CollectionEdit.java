@@ -154,13 +154,13 @@ final class CollectionEdit {
     if (moved != null) {
       sources = moved.undo(sources);
       before.sinceFork().ifPresent(_ -> sinceFork().disown(moved.madeOwn()));
-      rest = rest.with(MovedPositions.of(before, Set.of()));
+      rest = rest.with(MovedPositions.of(before, Map.of()));
     }
     waiting.set(waiting.indexOf(withdrawal.from()), rest);
   }
 
   /** Notes which sources the seal that has just been saved moves. */
-  void markMoved(Set<String> moved) {
+  void markMoved(Map<String, Long> moved) {
     waiting.add(((Waiting.Seal) waiting.removeLast()).with(MovedPositions.of(before, moved)));
   }
 
@@ -484,9 +484,9 @@ final class CollectionEdit {
     return List.copyOf(segments);
   }
 
-  void position() {
+  void position(int level) {
     waiting.clear();
-    waiting.addAll(OpaqueCompaction.positioned(before));
+    waiting.addAll(OpaqueCompaction.positioned(before, level));
   }
 
   void discard(long number) {

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -16,24 +15,31 @@ import java.util.TreeMap;
  * @param sources those that it moved, which may be none
  * @param earlier their positions before it, where they had one
  * @param madeOwn those that became a draft's {@link ChangesSinceFork#ownSources} by it
+ * @param reached their positions after it
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record MovedPositions(
-    List<String> sources, Map<String, Long> earlier, List<String> madeOwn) {
+    List<String> sources,
+    Map<String, Long> earlier,
+    List<String> madeOwn,
+    Map<String, Long> reached) {
+
   public MovedPositions {
+    reached =
+        Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(reached, Map.of())));
     sources = Objects.requireNonNullElse(sources, List.of());
     earlier =
         Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(earlier, Map.of())));
     madeOwn = Objects.requireNonNullElse(madeOwn, List.of());
   }
 
-  static MovedPositions of(CollectionState before, Set<String> moved) {
-    List<String> sources = moved.stream().sorted().toList();
+  static MovedPositions of(CollectionState before, Map<String, Long> reached) {
+    List<String> sources = reached.keySet().stream().sorted().toList();
     var earlier = new TreeMap<String, Long>();
     sources.forEach(source -> earlier.compute(source, (_, _) -> before.sources().get(source)));
     List<String> own = before.sinceFork().map(ChangesSinceFork::ownSources).orElse(sources);
     return new MovedPositions(
-        sources, earlier, sources.stream().filter(it -> !own.contains(it)).toList());
+        sources, earlier, sources.stream().filter(it -> !own.contains(it)).toList(), reached);
   }
 
   Map<String, Long> undo(Map<String, Long> positions) {

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -90,12 +91,18 @@ public final class OpaqueCompaction {
    * withdrawal would then take served rows with it ({@code OpaqueHistoryTest}).
    */
   public boolean mixesAWaitingSealInto(List<Content> outputs) {
-    List<Long> waiting =
-        seal.map(Waiting.Seal::transfer).map(Transfer::withdrawable).orElse(List.of());
-    return outputs.stream()
-        .flatMap(output -> Stream.ofNullable(runs.get(output.shards())))
-        .filter(run -> run.getMin() < run.getMax())
-        .anyMatch(run -> waiting.stream().anyMatch(it -> run.getMin() <= it && it <= run.getMax()));
+    return !sealsMixedInto(outputs).isEmpty();
+  }
+
+  private List<Long> sealsMixedInto(List<Content> outputs) {
+    List<LongSummaryStatistics> joined =
+        outputs.stream()
+            .flatMap(output -> Stream.ofNullable(runs.get(output.shards())))
+            .filter(run -> run.getMin() < run.getMax())
+            .toList();
+    return seal.map(Waiting.Seal::transfer).map(Transfer::withdrawable).orElse(List.of()).stream()
+        .filter(it -> joined.stream().anyMatch(run -> run.getMin() <= it && it <= run.getMax()))
+        .toList();
   }
 
   private Stream<Segment> inTheWay(ShardSet shard) {
@@ -127,13 +134,18 @@ public final class OpaqueCompaction {
   }
 
   /** The waiting changes, once the compaction that is the last of them is in its place. */
-  static List<Waiting> positioned(CollectionState state) {
+  static List<Waiting> positioned(CollectionState state, int level) {
     var waiting = new ArrayList<>(state.waiting());
     var saved = (Waiting.Compaction) waiting.removeLast();
     var compaction = new OpaqueCompaction(state, saved.inputs());
     List<Segment> outputs = saved.outputs().stream().map(compaction::numbered).toList();
+    List<Long> mixed =
+        level < FeatureLevels.SECOND
+            ? List.of()
+            : compaction.sealsMixedInto(outputs.stream().map(Segment::content).toList());
     compaction.seal.ifPresentOrElse(
-        seal -> waiting.set(waiting.indexOf(seal), compaction.amended(seal, outputs)),
+        seal ->
+            waiting.set(waiting.indexOf(seal), compaction.amended(seal, outputs).keeping(mixed)),
         () ->
             waiting.add(
                 new Waiting.Compaction(

@@ -44,6 +44,18 @@ public record SavedRows(
     return of(state, unserved(state));
   }
 
+  /** What an opaque collection's engine has loaded, with the positions before its waiting seals. */
+  static SavedRows served(CollectionState state) {
+    Map<String, Long> positions = state.sources();
+    for (Waiting change : state.waiting().reversed()) {
+      if (change instanceof Waiting.Seal seal && seal.moved() != null) {
+        positions = seal.moved().undo(positions);
+      }
+    }
+    return new SavedRows(
+        state.spec(), state.current().through(), state.current().pieces(), positions);
+  }
+
   /** With only these of its waiting changes. */
   static SavedRows of(CollectionState state, List<Waiting> kept) {
     Version all = Step.from(state.current(), 0, kept).version();

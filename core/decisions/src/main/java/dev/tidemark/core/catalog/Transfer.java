@@ -27,6 +27,11 @@ public record Transfer(
     withdrawable = Objects.requireNonNullElse(withdrawable, List.of()); // Formats 1 to 4 have none.
   }
 
+  Transfer keeping(List<Long> seals) {
+    List<Long> others = withdrawable.stream().filter(it -> !seals.contains(it)).toList();
+    return new Transfer(kind, spec, shards, placedShards, after, others);
+  }
+
   /** What is to become of the segments. */
   public enum Kind {
     /** They replace all earlier rows, and their definition becomes the collection's. */

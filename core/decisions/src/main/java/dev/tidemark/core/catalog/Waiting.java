@@ -95,6 +95,13 @@ public sealed interface Waiting {
       return new Seal(number, others, from, followed, left, moved);
     }
 
+    /** The same edition, from which these seals can no longer be withdrawn. */
+    Seal keeping(List<Long> seals) {
+      return transfer == null
+          ? this
+          : new Seal(number, segments, transfer.keeping(seals), followed, alterations, moved);
+    }
+
     public boolean isFollowed() {
       return followed != null;
     }

@@ -1,10 +1,14 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,12 +21,14 @@ import java.util.TreeMap;
 public record Withdrawal(Waiting.Seal from, long number) {
   /**
    * Empty unless something of the seal with that number waits, if only its position. One that was
-   * compacted to nothing kept its source's earlier seals from being withdrawn ({@code RefusedFilesTest}).
+   * compacted to nothing kept its source's earlier seals from being withdrawn ({@code
+   * RefusedFilesTest}).
    */
   public static Optional<Withdrawal> of(CollectionState state, long number) {
     for (Waiting change : state.waiting()) {
       if (change instanceof Waiting.Seal seal
-          && ((seal.number() == number && !(seal.alterations().isEmpty() && sourcesOf(seal).isEmpty()))
+          && ((seal.number() == number
+                  && !(seal.alterations().isEmpty() && sourcesOf(seal).isEmpty()))
               || seal.segments().stream().anyMatch(it -> it.change() == number))) {
         return Optional.of(new Withdrawal(seal, number));
       }
@@ -78,6 +84,26 @@ public record Withdrawal(Waiting.Seal from, long number) {
         .findFirst();
   }
 
+  /**
+   * Refuses to move a position back past that of a later compaction or swap, which would then be
+   * taken twice ({@code RefusedFilesTest}). A withdrawal that itself {@code reaches} a position of
+   * that source moves it on instead.
+   */
+  public void requireTruePositions(CollectionState state, Map<String, Long> reaches) {
+    MovedPositions moved = from.moved();
+    for (String source : sourcesOf(from)) {
+      Long at = state.sources().get(source);
+      if (moved != null
+          && !Objects.equals(moved.reached().get(source), at)
+          && !reaches.containsKey(source)) {
+        throw new TidemarkException(
+            ErrorCode.CONFLICT,
+            "a change after seal %d has moved source %s to %d, so that cannot go back; submit a compaction in place of the bad segment, or send the withdrawal and then the batch with the source's next positions"
+                .formatted(number, source, at));
+      }
+    }
+  }
+
   private static List<String> sourcesOf(Waiting change) {
     return change instanceof Waiting.Seal seal && seal.moved() != null
         ? seal.moved().sources()
@@ -88,12 +114,14 @@ public record Withdrawal(Waiting.Seal from, long number) {
   boolean isCollectionsIn(CollectionState state) {
     Draft draft = state.draft();
     if (draft == null || !sourcesOf(from).isEmpty()) {
-return false;
-}
-// A compaction's outputs say nothing of whose seal they are in.
-List<Segment> sealed = from.segments().stream().filter(it -> it.origin() == Segment.Origin.SEAL).toList();
-List<StoredObject> files = from.with(sealed, from.alterations()).objects();
-return from.opensEdition() || (files.isEmpty() ? draft.mirrors() : !Draft.uploadedFor(state, files));
+      return false;
+    }
+    // A compaction's outputs say nothing of whose seal they are in.
+    List<Segment> sealed =
+        from.segments().stream().filter(it -> it.origin() == Segment.Origin.SEAL).toList();
+    List<StoredObject> files = from.with(sealed, from.alterations()).objects();
+    return from.opensEdition()
+        || (files.isEmpty() ? draft.mirrors() : !Draft.uploadedFor(state, files));
   }
 
   private static Set<Long> segmentsOf(Waiting.Seal seal) {

@@ -1,6 +1,5 @@
 package dev.tidemark.core.keeper;
 
-import java.util.stream.Stream;
 import dev.tidemark.core.entry.Digests;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.References;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

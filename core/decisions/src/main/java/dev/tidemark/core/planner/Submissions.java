@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.FlushRules;
 import dev.tidemark.core.catalog.HistoryRules;
 import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.Withdrawal;
 import dev.tidemark.core.catalog.Written;
 import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.draft.HeldWrites;
@@ -84,9 +85,9 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
             .gate()
             .admit(call.writes().stream().map(Call.Write::key).toList(), outputs, Intake.ROWS);
       }
-    } else if (call.external()
-        && !(call.change() instanceof Change.Withdraw)
-        && state.waiting().size() >= MAX_WAITING) {
+    } else if (call.change() instanceof Change.Withdraw(long seal)) {
+      Withdrawal.of(state, seal).orElseThrow().requireTruePositions(state, saved.sources());
+    } else if (call.external() && state.waiting().size() >= MAX_WAITING) {
       refuse(runtime, PushBack.waiting(runtime));
     }
     if (planner.catalog().level() >= FeatureLevels.SECOND) {

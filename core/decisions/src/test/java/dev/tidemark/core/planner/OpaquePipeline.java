@@ -114,9 +114,9 @@ final class OpaquePipeline {
 
   void refuseOldestChangeOf(String name) {
     refuse(name, state(name).waiting().getFirst().objects().getFirst());
-}
+  }
 
-void refuse(String name, StoredObject file) {
+  void refuse(String name, StoredObject file) {
     node.troubled = name;
     node.troubles = List.of(new ReplicaReport.Trouble(file, false, "no", 0, true));
     rig.report(node);

@@ -40,7 +40,8 @@ final class CellProtocol {
       Addressee cell,
       String collection,
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
-          SearchCall search, boolean verified) {}
+          SearchCall search,
+      boolean verified) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
   record Searched(byte[] response, Home home) {}

@@ -81,7 +81,13 @@ public final class CellRouter implements HttpService {
         home ->
             noting(
                     collection,
-                    () -> others.search(home, collection, search.request(), search.waitedMs(), search.verified()),
+                    () ->
+                        others.search(
+                            home,
+                            collection,
+                            search.request(),
+                            search.waitedMs(),
+                            search.verified()),
                     CellProtocol.Searched::home)
                 .thenApply(CellProtocol.Searched::response));
   }

@@ -74,7 +74,12 @@ public final class Gateway {
             search.search(),
             waitedMs ->
                 local.search(
-                    new ClientSearch(search.collection(), search.search(), waitedMs, () -> false, search.verified())))
+                    new ClientSearch(
+                        search.collection(),
+                        search.search(),
+                        waitedMs,
+                        () -> false,
+                        search.verified())))
         .thenApply(response -> new CellProtocol.Searched(response, home));
   }
 

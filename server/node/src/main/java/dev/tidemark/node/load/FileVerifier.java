@@ -1,6 +1,5 @@
 package dev.tidemark.node.load;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.cache.Hold;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -67,7 +67,7 @@ final class FileVerifier implements LoadedFiles, AutoCloseable {
 
   /** Has every file read as fast as the disk allows. */
   @Override
-public void suspect() {
+  public void suspect() {
     hurried.release();
   }
 
@@ -84,7 +84,7 @@ public void suspect() {
 
   private void verifyAll(boolean paced) throws InterruptedException {
     for (StoredObject object : files.keySet()) {
-isWhole(object);
+      isWhole(object);
       if (paced) {
         rest((long) (object.length() / BYTES_PER_SECOND * 1e9));
       }
@@ -92,12 +92,16 @@ isWhole(object);
   }
 
   @Override
-public boolean isWhole(StoredObject object) {
-Watched file = files.get(object);
-try {
-if (file == null || !file.hasGoneBad()) { return true; }
-if (file.equals(files.get(object))) { damaged.accept(object); }
-return false;
+  public boolean isWhole(StoredObject object) {
+    Watched file = files.get(object);
+    try {
+      if (file == null || !file.hasGoneBad()) {
+        return true;
+      }
+      if (file.equals(files.get(object))) {
+        damaged.accept(object);
+      }
+      return false;
     } catch (IOException _) {
       return false; // It could not tell. The next round tries again.
     }

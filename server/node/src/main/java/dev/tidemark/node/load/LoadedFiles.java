@@ -8,8 +8,8 @@ public interface LoadedFiles {
   void suspect();
 
   /**
-   * Whether a loaded object's file, if it has one, passes a check that begins after this call. A bad
-   * one is loaded again.
+   * Whether a loaded object's file, if it has one, passes a check that begins after this call. A
+   * bad one is loaded again.
    */
   boolean isWhole(StoredObject object);
 }

@@ -140,7 +140,7 @@ public final class Loader implements AutoCloseable {
   }
 
   public LoadedFiles files() {
-return verifier;
+    return verifier;
   }
 
   /** Starts a load, and gives {@code ended} null or why it failed, perhaps before it returns. */

@@ -45,7 +45,8 @@ public final class Forwarder {
       String collection,
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           SearchCall search,
-      long waiter, boolean verified) {}
+      long waiter,
+      boolean verified) {}
 
   public static final Method<Request, Found> FORWARD =
       new Method<>(41, Codec.of(Request.class), Found.CODEC);
@@ -82,7 +83,8 @@ public final class Forwarder {
     if (search.minChange() == 0) {
       return toEntry(new Request(collection, search, 0, verified));
     }
-    var request = new Request(collection, search, ThreadLocalRandom.current().nextLong() | 1, verified);
+    var request =
+        new Request(collection, search, ThreadLocalRandom.current().nextLong() | 1, verified);
     CompletableFuture<Found> answer = toEntry(request);
     Runnable check =
         () -> {

@@ -12,8 +12,14 @@ import java.util.function.BooleanSupplier;
  * @param verified whether a write will be made of the answer, so that each node must verify the
  *     files that it has read
  */
-public record ClientSearch(String collection, SearchCall request, long waitedMs, BooleanSupplier hungUp, boolean verified) {
-  public ClientSearch(String collection, SearchCall request, long waitedMs, BooleanSupplier hungUp) {
+public record ClientSearch(
+    String collection,
+    SearchCall request,
+    long waitedMs,
+    BooleanSupplier hungUp,
+    boolean verified) {
+  public ClientSearch(
+      String collection, SearchCall request, long waitedMs, BooleanSupplier hungUp) {
     this(collection, request, waitedMs, hungUp, false);
   }
 }

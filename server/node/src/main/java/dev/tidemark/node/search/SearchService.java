@@ -105,7 +105,8 @@ public final class SearchService {
     if (pinned != null && !pinned.node().equals(wire.id())) {
       return forwarder.toPin(pinned.node(), collection, request);
     }
-    return new Admitted(collection, request, pinned, true, search.hungUp(), search.verified()).start();
+    return new Admitted(collection, request, pinned, true, search.hungUp(), search.verified())
+        .start();
   }
 
   /** Answers a search that another node forwarded. It is never forwarded again. */
@@ -120,7 +121,9 @@ public final class SearchService {
                 waitedMs -> {
                   SearchCall request = afterWaiting(forwarded.search(), waitedMs);
                   PinnedCursor pinned = pinOf(request);
-                  return new Admitted(collection, request, pinned, false, withdrawn::get, forwarded.verified()).start();
+                  return new Admitted(
+                          collection, request, pinned, false, withdrawn::get, forwarded.verified())
+                      .start();
                 });
     if (forwarded.waiter() != 0) {
       waiters.put(forwarded.waiter(), withdrawn);
@@ -176,7 +179,7 @@ public final class SearchService {
     private final SearchCall request;
     private final Read read;
     private final boolean mayForward;
-private final boolean verified;
+    private final boolean verified;
     private final BooleanSupplier hungUp;
     private final long deadlineNanos;
     private @Nullable EngineSearch query;
@@ -198,9 +201,10 @@ private final boolean verified;
         SearchCall given,
         @Nullable PinnedCursor pinned,
         boolean mayForward,
-        BooleanSupplier hungUp, boolean verified) {
-inSteps = false;
-this.verified = verified;
+        BooleanSupplier hungUp,
+        boolean verified) {
+      inSteps = false;
+      this.verified = verified;
       this.given = given;
       this.hungUp = hungUp;
       this.collection = collection;
@@ -224,7 +228,7 @@ this.verified = verified;
       inSteps = true;
       given = first.given;
       hungUp = first.hungUp;
-verified = first.verified;
+      verified = first.verified;
       collection = first.collection;
       mayForward = false;
       deadlineNanos = first.deadlineNanos;
@@ -380,7 +384,8 @@ verified = first.verified;
                 _ -> compiled,
                 false,
                 deadlineNanos,
-                outcome::isGiven, verified),
+                outcome::isGiven,
+                verified),
             ask.views(),
             ask.lease());
       }
@@ -393,7 +398,14 @@ verified = first.verified;
       SearchCall call = compiled instanceof BuiltInSearch builtIn ? builtIn.call() : request;
       var message =
           new ShardServer.Request(
-              collection, ask.views(), ask.length(), ask.lease(), call, loosenings, leftMs, verified);
+              collection,
+              ask.views(),
+              ask.length(),
+              ask.lease(),
+              call,
+              loosenings,
+              leftMs,
+              verified);
       return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
     }
 
@@ -474,7 +486,8 @@ verified = first.verified;
     public void forward() {
       mayFitInSteps = false; // Its entry sees to that.
       if (mayForward) {
-        var _ = forwarder.toEntry(collection, request, hungUp, verified).whenComplete(outcome::give);
+        var _ =
+            forwarder.toEntry(collection, request, hungUp, verified).whenComplete(outcome::give);
       } else {
         refuse(
             new TidemarkException(

@@ -1,7 +1,5 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.node.load.LoadedFiles;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.SearchCall;
@@ -15,8 +13,10 @@ import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.search.Queries;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.Engines;
+import dev.tidemark.node.load.LoadedFiles;
 import dev.tidemark.node.load.ParkedSlices;
 import dev.tidemark.node.load.View;
 import dev.tidemark.wire.Codec;
@@ -46,7 +46,8 @@ public final class ShardServer implements Turns.Cores {
       Lease.@Nullable Id lease,
       SearchCall search,
       List<Loosening> round,
-      long timeoutMs, boolean verified) {}
+      long timeoutMs,
+      boolean verified) {}
 
   /** One part for each of the views, and how many searches wait here. */
   public record Reply(List<Part<ShardResult>> parts, int backlog) {}
@@ -68,7 +69,8 @@ public final class ShardServer implements Turns.Cores {
       Function<CollectionSpec, EngineSearch> compile,
       boolean forPeer,
       long deadlineNanos,
-      BooleanSupplier unwanted, boolean verified) {
+      BooleanSupplier unwanted,
+      boolean verified) {
     void requireWanted() {
       if (System.nanoTime() - deadlineNanos >= 0 || unwanted.getAsBoolean()) {
         throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + node);
@@ -89,7 +91,6 @@ public final class ShardServer implements Turns.Cores {
   private final SearchThreads threads;
   private final LoadedFiles files;
 
-  
   public ShardServer(
       String self,
       ViewKeeper<View> keeper,
@@ -98,7 +99,7 @@ public final class ShardServer implements Turns.Cores {
       ParkedSlices parked,
       SearchThreads threads,
       LoadedFiles files) {
-this.files = files;
+    this.files = files;
     this.parked = parked;
     this.self = self;
     this.keeper = keeper;
@@ -152,7 +153,8 @@ this.files = files;
             spec -> compile(spec, request.search(), request.round()),
             true,
             deadlineNanos,
-            () -> false, request.verified()),
+            () -> false,
+            request.verified()),
         request.views(),
         request.lease());
   }
@@ -222,7 +224,11 @@ this.files = files;
     return CompletableFuture.completedFuture(slices.getFirst().spec())
         .thenCompose(
             spec -> ask.compile().apply(spec).search(new EngineSearch.Work(ask, slices, views)))
-.thenCompose(found -> ask.verified() ? verify(ask, slices).thenApply(_ -> found) : CompletableFuture.completedFuture(found))
+        .thenCompose(
+            found ->
+                ask.verified()
+                    ? verify(ask, slices).thenApply(_ -> found)
+                    : CompletableFuture.completedFuture(found))
         .whenComplete(
             (_, failure) -> {
               slices.forEach(PinnedSnapshot::release);
@@ -237,14 +243,18 @@ this.files = files;
    * it had found in a damaged file, and so spared rows for good ({@code DamagedFilesTest}).
    */
   private CompletableFuture<Void> verify(Ask ask, List<PinnedSnapshot<View>> slices) {
-    return CompletableFuture.runAsync(() -> {
-      for (StoredObject object : slices.stream().flatMap(PinnedSnapshot::objectsRead).distinct().toList()) {
-        ask.requireWanted();
-        if (!files.isWhole(object)) {
-          throw new TidemarkException(ErrorCode.VIEW_NOT_HELD, "a file of these rows could not be verified on " + self);
-        }
-      }
-    }, Thread::startVirtualThread);
+    return CompletableFuture.runAsync(
+        () -> {
+          for (StoredObject object :
+              slices.stream().flatMap(PinnedSnapshot::objectsRead).distinct().toList()) {
+            ask.requireWanted();
+            if (!files.isWhole(object)) {
+              throw new TidemarkException(
+                  ErrorCode.VIEW_NOT_HELD, "a file of these rows could not be verified on " + self);
+            }
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   private CompletableFuture<Part<ShardResult>> searchParked(

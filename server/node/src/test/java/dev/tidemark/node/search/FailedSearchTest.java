@@ -1,6 +1,5 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.node.load.LoadedFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.entry.QueryRouter;
@@ -16,6 +15,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
+import dev.tidemark.node.load.LoadedFiles;
 import dev.tidemark.node.load.View;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -59,8 +59,7 @@ class FailedSearchTest {
     keeper.opened(
         (PinnedSnapshot<View>) decided.get("open"),
         new Opened<>(new View.Named("view"), List.of()));
-    var server =
-        new ShardServer("n1", keeper, null, null, null, null, noting(LoadedFiles.class));
+    var server = new ShardServer("n1", keeper, null, null, null, null, noting(LoadedFiles.class));
     var ask =
         new ShardServer.Ask(
             "n1",
@@ -71,7 +70,8 @@ class FailedSearchTest {
             },
             false,
             0,
-            () -> false, false);
+            () -> false,
+            false);
 
     assertThat(server.serve(ask, List.of(VIEWS), null)).isCompletedExceptionally();
 
@@ -87,10 +87,10 @@ class FailedSearchTest {
 
   private <T> T noting(Class<T> io) {
     InvocationHandler note =
-        (_, method, arguments) ->
-            {
-Object last = decided.put(method.getName(), arguments == null ? true : arguments[0]);
-return arguments == null ? false : last; };
+        (_, method, arguments) -> {
+          Object last = decided.put(method.getName(), arguments == null ? true : arguments[0]);
+          return arguments == null ? false : last;
+        };
     return io.cast(Proxy.newProxyInstance(io.getClassLoader(), new Class<?>[] {io}, note));
   }
 }

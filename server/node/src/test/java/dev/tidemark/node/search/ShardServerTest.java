@@ -67,7 +67,8 @@ class ShardServerTest {
                     List.of(2L, 1L << 40),
                     9,
                     new Neighbours(List.of(new Neighbours.Neighbour("é", 0.3f)), List.of()))),
-            900, true);
+            900,
+            true);
     Codec<ShardServer.Request> codec = ShardServer.SEARCH.request();
     assertThat(codec.fromBytes(codec.toBytes(sent))).isEqualTo(sent);
   }

@@ -9,6 +9,7 @@ import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CheckpointList;
 import java.util.List;
@@ -157,8 +158,9 @@ public final class Checkpoints {
 
   /**
    * A checkpoint has a pipeline's outputs in place of their inputs, and with a bad one could never
-   * be served ({@code OpaqueHistoryTest}). So those that are known to be bad are left out. If
-   * others have yet to be loaded, a second checkpoint keeps their inputs.
+   * be served ({@code OpaqueHistoryTest}). So those that are known to be bad are left out. If any
+   * other file has yet to be loaded, a second checkpoint keeps what is served ({@code
+   * RefusedFilesTest}).
    */
   private void keepReplaced(CollectionRuntime runtime, String name, long expiresAt) {
     unloadedReplacements(runtime).stream()
@@ -167,12 +169,43 @@ public final class Checkpoints {
         .forEach(runtime.losses()::discard);
     runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), name, expiresAt));
     List<Waiting> unloaded = unloadedReplacements(runtime);
-    if (!unloaded.isEmpty()) {
+    String second = unusedName(runtime.state(), name + "-inputs");
+    if (canKeepServed(runtime.state())) {
+      runtime
+          .replicas()
+          .record(new CatalogRecord.CheckpointedServed(runtime.name(), second, expiresAt));
+    } else if (!unloaded.isEmpty()) {
       unloaded.forEach(runtime.losses()::discard);
-      String second = unusedName(runtime.state(), name + "-inputs");
       runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), second, expiresAt));
     }
     ledger.book(runtime.state());
+  }
+
+  /** Whether files wait for an own engine, and the positions without them are known. */
+  private boolean canKeepServed(CollectionState state) {
+    return planner.catalog().level() >= FeatureLevels.SECOND
+        && state.spec().opaque()
+        && state.opening() == null
+        && state.waiting().stream().anyMatch(it -> !it.objects().isEmpty())
+        && (state.sources().isEmpty()
+            || state.waiting().stream()
+                .noneMatch(it -> it instanceof Waiting.Seal seal && seal.moved() == null));
+  }
+
+  /** Refuses a publish whose only checkpoint would have a seal that is known to be bad. */
+  void requireUndo(CollectionRuntime runtime) {
+    CollectionState state = runtime.state();
+    if (state.spec().opaque()
+        && state.opening() == null
+        && !canKeepServed(state)
+        && state.waiting().stream()
+            .filter(Waiting.Seal.class::isInstance)
+            .anyMatch(runtime.losses()::hasBadFile)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "this could not be rolled back, since a seal of %s has a bad file; withdraw or replace that first, or publish with discard_changes"
+              .formatted(runtime.name()));
+    }
   }
 
   /** The compactions and swaps with files that an own engine has yet to accept. */

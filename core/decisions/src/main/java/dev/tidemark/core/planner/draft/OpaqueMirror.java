@@ -44,15 +44,21 @@ record OpaqueMirror(PlannerState planner, CollectionRuntime draft) {
 
   private boolean repeat(CollectionState before, Change change, CollectionState after) {
     discardSuperseded(before, after);
-    var twins = new Replacements(before, draft.state());
+    var twins = new Replacements(before, draft.state(), planner.catalog().level());
     Optional<Change> own = twins.inDraft(change);
     if (own.isEmpty() && twins.isMoot(change)) {
       return true;
     }
     if (own.isEmpty() && twins.hasSavedAllNamedBy(change)) {
       // It is only slower than its collection. A publish got 409 for that (OpaqueHistoryTest).
-      draft.unloaded().skipFollowed(before.waiting().stream().filter(Waiting.Seal.class::isInstance).flatMap(it -> it.objects().stream()).collect(Collectors.toSet()));
-      own = new Replacements(before, draft.state()).inDraft(change);
+      draft
+          .unloaded()
+          .skipFollowed(
+              before.waiting().stream()
+                  .filter(Waiting.Seal.class::isInstance)
+                  .flatMap(it -> it.objects().stream())
+                  .collect(Collectors.toSet()));
+      own = new Replacements(before, draft.state(), planner.catalog().level()).inDraft(change);
     }
     Boolean external = change instanceof Change.Compact ? true : null;
     own.ifPresent(

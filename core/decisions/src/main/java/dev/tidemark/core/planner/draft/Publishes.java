@@ -222,6 +222,9 @@ final class Publishes {
     CollectionRuntime collection = checks.collection();
     CollectionRuntime draft = checks.draft();
     CollectionState state = draft.state();
+    if (!checks.call().discardChanges()) {
+      checkpoints.requireUndo(collection);
+    }
     Long had = count(collection);
     Long has = count(draft);
     long change =

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 /**
  * Finds what a pipeline's change of a collection's segments is in a draft that shares its files.
  */
-record Replacements(CollectionState collection, CollectionState draft) {
+record Replacements(CollectionState collection, CollectionState draft, int level) {
   /** No segment has this id. */
   private static final long NO_TWIN = 0;
 
@@ -58,12 +58,15 @@ record Replacements(CollectionState collection, CollectionState draft) {
             .allMatch(id -> saved.contains(Twin.of(named.piece(id).orElseThrow())));
   }
 
-  /** A swap goes with a segment that is being compacted, which the draft may have done already. The withdrawal of an empty seal only moves positions. */
-boolean isMoot(Change change) {
-if (change instanceof Change.Withdraw(long number)) {
-Waiting.Seal seal = Withdrawal.of(collection, number).orElseThrow().from();
-return seal.segments().isEmpty() && seal.alterations().isEmpty();
-}
+  /**
+   * A swap goes with a segment that is being compacted, which the draft may have done already. The
+   * withdrawal of an empty seal only moves positions.
+   */
+  boolean isMoot(Change change) {
+    if (change instanceof Change.Withdraw(long number)) {
+      Waiting.Seal seal = Withdrawal.of(collection, number).orElseThrow().from();
+      return seal.segments().isEmpty() && seal.alterations().isEmpty();
+    }
     return change instanceof Change.Swap swap
         && ChangeRules.taken(collection).containsKey(swap.segment());
   }
@@ -89,7 +92,7 @@ return seal.segments().isEmpty() && seal.alterations().isEmpty();
 
   private boolean isAllowed(Change own) {
     try {
-      ChangeRules.checkShared(draft, own);
+      ChangeRules.checkShared(draft, own, level);
       return draft.waiting().size() < Draft.MAX_WAITING;
     } catch (TidemarkException _) {
       return false;

@@ -234,10 +234,10 @@ public final class Promotion {
   }
 
   void forgetRefusalOf(Waiting change) {
-trials.forgetRefusalOf(change.number());
-}
+    trials.forgetRefusalOf(change.number());
+  }
 
-/** Whether an engine has refused to load it, or to open a next that had no other change. */
+  /** Whether an engine has refused to load it, or to open a next that had no other change. */
   boolean wasRefusedAlone(Waiting change) {
     return trials.wasRefusedAlone(change.number());
   }

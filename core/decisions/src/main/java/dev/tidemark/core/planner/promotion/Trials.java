@@ -43,10 +43,10 @@ final class Trials {
   }
 
   void forgetRefusalOf(long change) {
-refusedAlone.remove(change);
-}
+    refusedAlone.remove(change);
+  }
 
-boolean wasRefusedAlone(long change) {
+  boolean wasRefusedAlone(long change) {
     return refusedAlone.contains(change);
   }
 

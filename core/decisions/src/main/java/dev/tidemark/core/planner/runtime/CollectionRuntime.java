@@ -164,7 +164,7 @@ public record CollectionRuntime(
   /** Records a change. A seal whose files it changes leaves next, and asks for room anew. */
   public void save(CatalogRecord.Saved saved) {
     OpaqueCompaction.sealAmendedBy(state(), saved.change()).ifPresent(losses::tryAfresh);
-Alterations.fillingSwappedBy(state(), saved.change()).ifPresent(losses::tryAfresh);
+    Alterations.fillingSwappedBy(state(), saved.change()).ifPresent(losses::tryAfresh);
     if (saved.change() instanceof Change.Withdraw(long seal)) {
       losses.tryAfresh(Withdrawal.of(state(), seal).orElseThrow().from());
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.runtime;
 
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
@@ -20,6 +19,7 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -169,7 +169,9 @@ public final class Unloaded {
     boolean sealsStay = false;
     for (Waiting change : collection.state().waiting()) {
       boolean own = Draft.uploadedFor(collection.state(), change.objects());
-      sealsStay |= change instanceof Waiting.Seal && (own || change.objects().stream().anyMatch(unloaded::contains));
+      sealsStay |=
+          change instanceof Waiting.Seal
+              && (own || change.objects().stream().anyMatch(unloaded::contains));
       boolean stays = change instanceof Waiting.Seal ? sealsStay : own;
       if (!stays && collection.waitingNumbers().contains(change.number())) {
         skip(List.of(change), 0);
