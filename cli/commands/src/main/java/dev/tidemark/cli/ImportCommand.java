@@ -183,6 +183,7 @@ final class ImportCommand implements Callable<Integer> {
       replacement.begin(existing.get(), known, definition.shards);
     }
     RowSource.Checked start = source.fit(known, replace, this::specOf);
+    job.prepare(source, specOf(start.fields()));
     if (existing.isPresent()) {
       job.keepValuesOf(collection, source, specOf(start.fields()));
     }

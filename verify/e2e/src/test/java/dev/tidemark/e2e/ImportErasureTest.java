@@ -2,6 +2,7 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -261,6 +262,61 @@ class ImportErasureTest {
 
     assertThat(cli.fails("import", shop, rows, "--clear=title")).contains("--clear stock");
     assertThat(row("stocked")).hasToString("{\"title\":\"Oak\",\"stock\":7}");
+  }
+
+  @Test
+  void aFileWhoseLaterRevisionsGainFieldsCanBeImportedAgain() throws IOException {
+    Path rows =
+        file(
+            """
+            {"id":"new","_revision":1}
+            {"id":"new","_revision":2,"stock":5}
+            {"id":"new","_revision":3,"_patch":true,"title":"Ash"}
+            """);
+    cli.ok("import", shop, rows);
+    cli.ok("import", shop, rows);
+
+    assertThat(row("new").path("stock").asInt(0)).isEqualTo(5);
+    assertThat(row("new").path("title").asString()).isEqualTo("Ash");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aLineThatTheFileItselfMakesVoidLetsNoOtherErase(int revision) throws IOException {
+    String rows =
+        """
+        {"id":"stocked","_revision":1,"title":"Elm"}
+        {"id":"stocked","_revision":5,"_patch":true,"title":"Ash"}
+        {"id":"stocked","_revision":%d,"_patch":true,"stock":5}
+        """
+            .formatted(revision);
+
+    assertThat(cli.fails("import", shop, file(rows))).contains("line 1: ", "--clear stock");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--dry-run", "--batch-rows=1"})
+  void aRowThatIsTooLongAsAnUpsertIsRefusedBeforeAnyIsSaved(String flag) throws IOException {
+    String body = "x".repeat(Limits.MAX_ROW_BYTES - 30);
+    Path rows = file("{\"id\":\"new\"}\n{\"id\":\"b\",\"body\":\"" + body + "\"}\n");
+
+    assertThat(cli.fails("import", shop, rows, flag)).contains("line 2: as an upsert");
+    assertThat(row("new").isMissingNode()).isTrue();
+  }
+
+  @Test
+  void aFileMayRepeatMoreIdsThanAStreamRemembers() throws Exception {
+    Path rows =
+        file(lines(50_000, "{\"id\":\"p%d\",\"stock\":5}\n") + lines(50_000, "{\"id\":\"p%d\"}\n"));
+    Path log = dir.resolve("log");
+    ProcessBuilder command =
+        Cli.process(
+            log, "import", shop, rows, "--batch-rows=2000", "--url=" + Clusters.shared().url());
+    command.environment().put("JAVA_TOOL_OPTIONS", "-Xmx96m");
+
+    assertThat(command.start().waitFor()).as(Files.readString(log)).isZero();
+    assertThat(row("p0")).hasToString("{}");
+    cli.ok("drop", shop, "--yes");
   }
 
   @Test

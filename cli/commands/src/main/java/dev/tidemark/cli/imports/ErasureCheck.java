@@ -71,15 +71,7 @@ final class ErasureCheck {
             .allMatch(collection -> fieldsAtRisk(collection, source::leavesOut).isEmpty())) {
       return;
     }
-    if (source.mayRepeatAny()) {
-      source.peek(
-          spec,
-          line -> {
-            if (source.mayRepeat(line.id())) {
-              named.add(line);
-            }
-          });
-    }
+    source.peekRepeats(spec, named::add);
     source.peek(
         spec,
         line -> {
@@ -115,7 +107,7 @@ final class ErasureCheck {
   }
 
   private boolean erasesUnasked(Line line, String field) {
-    return leavesOut(line, field) && !named.surelyReplaces(line.id(), field);
+    return leavesOut(line, field) && !named.surelyReplaces(line, field);
   }
 
   private boolean leavesOut(Line line, String field) {

@@ -46,6 +46,16 @@ public final class Import {
     batches = new Batches(lines -> (upserts ? inParts : whole).write(lines), batchRows, parallel);
   }
 
+  /** To be called first, after {@link RowSource#fit}. Throws for a row that cannot be sent. */
+  public void prepare(RowSource source, CollectionSpec spec) {
+    if (!source.isStream()) {
+      named.expectOnly(source.repeats());
+    }
+    if (sendsRowsAsUpserts(source)) {
+      new UnnamedFields(source, named).checkAhead(spec);
+    }
+  }
+
   /**
    * Throws if a row would {@linkplain ErasureCheck erase values} in {@code existing}. Of a stream
    * only the first rows can be checked now, so the rest are as they come.
@@ -117,7 +127,7 @@ public final class Import {
   }
 
   /**
-   * A file was checked before. But once it has repeated more ids than are remembered, only a
+   * A file was checked before. But if it is too long for a list of its ids, and some are forgotten, only a
    * look-up shows that an id's last line would keep a value of its earlier ones.
    */
   private void check(RowSource source, Line line, Consumer<Line> onward) {

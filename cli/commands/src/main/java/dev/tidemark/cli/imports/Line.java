@@ -8,7 +8,7 @@ import java.util.Set;
  * A checked row, ready to be sent.
  *
  * @param number the line of the input where it starts
- * @param revised whether it has a revision, which may make it void
+ * @param revision which may make it void, or {@link Edit#NO_REVISION}
  * @param named the fields that it fills or erases
  * @param json as {@link Row#line} writes it
  */
@@ -19,7 +19,7 @@ record Line(
     boolean patch,
     boolean upsert,
     boolean delete,
-    boolean revised,
+    long revision,
     Set<String> named,
     byte[] json) {
   /** What the record, its id and its array take beside their contents. */
@@ -32,9 +32,13 @@ record Line(
         row.edit().patch(),
         row.edit().upsert(),
         row.delete(),
-        row.edit().revision() != Edit.NO_REVISION,
+        row.edit().revision(),
         named,
         row.line());
+  }
+
+  boolean isRevised() {
+    return revision != Edit.NO_REVISION;
   }
 
   boolean isWholeRow() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -42,15 +41,38 @@ final class RepeatedIds {
             .allMatch(hash -> Arrays.binarySearch(hashes, 0, rows, hash) >= 0);
   }
 
-  /** Tells which ids may have been added more than once. Past its limit, any may. */
-  Predicate<String> repeats() {
+  /** The ids that may have been added more than once. Past the limit any may, and none is listed. */
+  static final class Repeats {
+    static final Repeats ANY = new Repeats(new long[0]);
+
+    private final long[] hashes;
+
+    private Repeats(long[] hashes) {
+      this.hashes = hashes;
+    }
+
+    boolean mayInclude(String id) {
+      return equals(ANY) || indexOf(id) >= 0;
+    }
+
+    int listed() {
+      return hashes.length;
+    }
+
+    /** Negative if it is not listed. */
+    int indexOf(String id) {
+      return Arrays.binarySearch(hashes, hash(id));
+    }
+  }
+
+  Repeats repeats() {
     Arrays.sort(hashes, 0, rows);
     long[] twice =
         IntStream.range(1, rows)
-            .filter(i -> hashes[i] == hashes[i - 1])
+            .filter(i -> hashes[i] == hashes[i - 1] && (i == 1 || hashes[i] != hashes[i - 2]))
             .mapToLong(i -> hashes[i])
             .toArray();
-    return cutShort ? _ -> true : id -> Arrays.binarySearch(twice, hash(id)) >= 0;
+    return cutShort ? Repeats.ANY : new Repeats(twice);
   }
 
   boolean mayHaveRepeats() {

@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +49,8 @@ public final class RowSource implements Closeable {
   private @Nullable Inference survey;
   private @Nullable CheckedLines checked;
   private NamedFields named = new NamedFields();
-  private Predicate<String> mayRepeat = _ -> true;
+  private RepeatedIds.Repeats repeats = RepeatedIds.Repeats.ANY;
+  private int longestLine;
   private boolean mayRepeatAny = true;
   private boolean isNew;
 
@@ -178,6 +178,7 @@ public final class RowSource implements Closeable {
               lines.add(line);
               named.add(line);
               ids.add(line.id());
+              longestLine = Math.max(longestLine, line.json().length);
             });
     if (rows == 0) {
       throw new ImportException("the input has no rows");
@@ -186,7 +187,7 @@ public final class RowSource implements Closeable {
     if (!isNew) {
       converter.doubtCurrencies();
     }
-    mayRepeat = ids.repeats();
+    repeats = ids.repeats();
     mayRepeatAny = ids.mayHaveRepeats();
     checked = pipe == null ? lines : null;
     return new Checked(spec.fields(), rows, lines.jsonBytes());
@@ -225,12 +226,16 @@ public final class RowSource implements Closeable {
 
   /** Whether a file that has been checked may have several lines with this id. */
   boolean mayRepeat(String id) {
-    return mayRepeat.test(id);
+    return repeats.mayInclude(id);
   }
 
-  /** The same for any id. */
-  boolean mayRepeatAny() {
-    return mayRepeatAny;
+  RepeatedIds.Repeats repeats() {
+    return repeats;
+  }
+
+  /** In bytes of JSON, of those that were checked. */
+  int longestLine() {
+    return longestLine;
   }
 
   /** Hands over the rows of a file, or the first rows of a stream, and uses none up. */
@@ -238,6 +243,19 @@ public final class RowSource implements Closeable {
     if (!replay("Comparing", spec, action)) {
       RowTyper converter = converter(spec);
       look("Comparing", raw -> action.accept(converter.convert(raw)));
+    }
+  }
+
+  /** The same for just those whose ids may be repeated. */
+  void peekRepeats(CollectionSpec spec, Consumer<Line> action) {
+    if (mayRepeatAny) {
+      peek(
+          spec,
+          line -> {
+            if (mayRepeat(line.id())) {
+              action.accept(line);
+            }
+          });
     }
   }
 

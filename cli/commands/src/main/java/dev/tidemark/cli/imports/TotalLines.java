@@ -114,7 +114,8 @@ final class TotalLines {
     } else if (signs.hasWords() || !isLabel(cells.get(labelAt))) {
       return signs.lacksWords() && signs.terms() > 0 ? Verdict.UNCLEAR : withUnknownLabel(signs);
     } else if (signs.sumDigits() >= TELLING_DIGITS
-        || (signs.terms() > 1 && (signs.lacksUsualWords() || !hasId))) {
+        || (signs.sumDigits() > 0 && signs.lacksUsualWords())
+        || (signs.terms() > 1 && !hasId)) {
       return Verdict.TOTAL;
     }
     return hasId && (signs.terms() > 0 || signs.hasGaps()) ? Verdict.UNCLEAR : Verdict.ROW;

@@ -2,6 +2,8 @@ package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.api.Limits;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -29,6 +31,24 @@ final class UnnamedFields {
     }
   }
 
+  /** Throws, before anything is saved, for a row that would be too long as an upsert. */
+  void checkAhead(CollectionSpec spec) {
+    learn(spec.fields().stream().map(Field::name).toList());
+    ObjectNode most = Json.MAPPER.createObjectNode().put(Columns.PATCH, true).put(Columns.UPSERT, true);
+    fields.forEach(most::putNull);
+    int surelyFits = Limits.MAX_ROW_BYTES - Json.write(most).length;
+    if (source.longestLine() > surelyFits) {
+      source.peekRepeats(spec, named::add);
+      source.peek(
+          spec,
+          line -> {
+            if (line.json().length > surelyFits) {
+              var _ = keptBy(line);
+            }
+          });
+    }
+  }
+
   Line keptBy(Line line) {
     learn(line.named());
     if (!line.isWholeRow()) {
@@ -45,7 +65,7 @@ final class UnnamedFields {
               .formatted(Limits.MAX_ROW_BYTES));
     }
     return new Line(
-        line.number(), line.id(), true, true, false, line.revised(), line.named(), json);
+        line.number(), line.id(), true, true, false, line.revision(), line.named(), json);
   }
 
   /** The last line of an id wins, so it also erases what that id's earlier lines have given. */

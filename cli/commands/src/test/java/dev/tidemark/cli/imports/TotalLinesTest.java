@@ -77,13 +77,19 @@ class TotalLinesTest extends FilesTest {
         "id,title,stock/a,Oak,4/a Total,,4/b,Ash,5/b Total,,5",
         "title,id,stock/Oak,a,4/Ash,b,5/Total,2,9",
         "id,price,stock/advil,5.5,10/soma,7.5,10/zinc,3,1",
+        "id,price,_upsert/a,4,true/b,-1,true/Total,3,",
+        "id,stock/a,4/Total,4/id,stock/b,5/Total,5",
+        "id,title,price/1,Mug,$4/Total,,$4",
+        "id,name,price/1,Mug,4/Sum,,4",
         "id,stock/advil,5/bayer,5/soma,10",
         "id,note,stock/advil,new,5/bayer,,5/soma,,10",
         "id,title,stock/advil,Advil,10/soma,,10",
+        "id,title,stock,price/advil,Advil,4,3.5/bayer,Bayer,5,2/soma,,9,19.99/zinc,Zinc,1,4",
+        "id,title,price,stock/advil,Advil,3.5,4/bayer,Bayer,2,5/suma,,5.5,1",
         "id,brand,note,price/Fresh,Colgate,new,2.99/Colgate Total,Colgate,,2.99"
       })
   void noLineThatCouldBeARowIsLeftOut(String table) throws IOException {
-    int rows = table.replace("/,/", "/").split("/", -1).length - 1;
+    int rows = table.replace("/,/", "/").replace("/id,stock/", "/").split("/", -1).length - 1;
     for (String mode : MODES) {
       assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("totals", "--format csv");
       assertThat(ids(table, mode, "--format=CSV")).hasSize(rows);
