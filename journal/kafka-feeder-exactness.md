@@ -22,7 +22,7 @@ Only the last row was built.
 | Let each partition's reader wait for the others' timestamps. | One full collection stops all, and two keys that swap wait for each other. |
 | **Scan all partitions ahead, and merge each collection by itself.** | Chosen. A backlog is read twice. |
 
-The scan notes where each collection has records. Once it has reached the ends that Kafka gave after some record was read, everything that was produced before that record is known. Only a key that is new or in several partitions waits for that, and every key after a start or a growth.
+The scan notes where each collection has records. Once it has reached the ends that Kafka gave after some record was read, everything that was produced before that record is known. Every record waits for that. At first a key that was known in just one partition did not, which was [a wrong guess](bugs/FEED-12.md).
 
 Each partition has one window in memory, at the lowest offset that a collection can use. So a restore of a thousand collections reads the topic once. A collection that is held claims no window.
 
@@ -39,11 +39,11 @@ Timestamps are the only order that Kafka has across partitions. If producers' cl
 | **Fetch the last record again after each read.** | Chosen. |
 | For compaction, read only the topic's policy. | It can be changed back while the feeder is down, and reading it takes a right that a consumer need not have. |
 | Stop at any gap. | Transactions leave gaps. |
-| **Walk each gap one batch at a time, uncommitted.** | Chosen, beside the policy. A marker moves the position by one, and an aborted batch by its records. |
+| **Walk each gap one batch at a time, uncommitted.** | Chosen, beside the policy. It reads the batches' headers, since [a consumer takes an empty batch for a marker](bugs/FEED-14.md). |
 
 A consumer's fetch-ahead could answer such a check from before the loss, so `Cursor` fetches twice in that case. A running consumer would also ignore a cluster whose epochs have gone back, so one that stalls is replaced.
 
 ## What it cannot show
 
-- Without bookmarks, nothing says what Kafka had. The feeder checks only that each position follows a record of its collection.
-- A compaction leaves an empty batch for each producer's last. If that had one record, it looks like a marker. This matters only if every removed record was such a one, and the policy is hidden or was changed back.
+- Without bookmarks, nothing says what Kafka had: [FEED-17](bugs/FEED-17.md).
+- A collection does not say how far a source had come before a rollback: [FEED-16](bugs/FEED-16.md).

@@ -26,7 +26,9 @@ record Bookmark(
             long at = positions.getOrDefault(name, 0L);
             long next = Math.max(at, offset);
             tracks.put(
-                name, new Track.Stored(first, false, at, at, next, 0, 0, Map.of(), Map.of()));
+                name,
+                new Track.Stored(
+                    first, false, at, at, next, 0, 0, Track.NO_CHANGE, false, Map.of(), Map.of()));
           });
       tracks.keySet().removeIf(name -> !Chunk.isCollection(name));
       return new Bookmark(FORMAT, offset, null, tracks);

@@ -11,7 +11,6 @@ import dev.tidemark.feeder.SourceWriter.Rejected;
 import dev.tidemark.feeder.SourceWriter.Saved;
 import dev.tidemark.feeder.SourceWriter.Write;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +50,9 @@ final class CollectionFeed {
 
   /** Whether it has had to rest since it last got on. Others do not wait for such a one. */
   private boolean failing;
+
+  /** Whether it has been out of touch since it last asked, as before a start. */
+  private boolean wasAway = true;
 
   private @Nullable Conflict conflict;
 
@@ -102,7 +104,7 @@ final class CollectionFeed {
     pending.forEach(Track::findNext);
     Optional<Track> oldest = Merge.oldest(pending);
     return oldest.isPresent()
-        ? oldest.filter(track -> track.next() < writableBelow(track)).stream().toList()
+        ? oldest.filter(track -> track.next() < track.partition.ordered).stream().toList()
         : pending.stream().filter(track -> track.nextTime().isEmpty()).toList();
   }
 
@@ -113,7 +115,7 @@ final class CollectionFeed {
     }
     Optional<Call> call =
         switch (state) {
-          case UNSURE -> Optional.of(new Ask(name));
+          case UNSURE -> Optional.of(ask());
           case SURE -> nextWrite();
           case RESTING, ABSENT -> Optional.empty();
         };
@@ -131,38 +133,32 @@ final class CollectionFeed {
       return Optional.empty();
     }
     List<Entry> batch =
-        Merge.batch(track, behind, writableBelow(track), Math.min(searchLimit, roomLimit));
+        Merge.batch(track, behind, track.partition.ordered, Math.min(searchLimit, roomLimit));
     if (batch.isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
-        switchesTo(track) && !justAsked
-            ? new Ask(name)
-            : new Write(track, track.position(), batch));
+        isSpread() && !justAsked ? ask() : new Write(track, track.position(), batch));
+  }
+
+  Ask ask() {
+    long heard = tracks.stream().mapToLong(Track::change).max().orElse(Track.NO_CHANGE);
+    return new Ask(name, wasAway ? heard : Track.NO_CHANGE);
   }
 
   /**
-   * A write notices a rollback only if that has moved its own source's position. So a switch of
-   * partitions asks for all positions, before and after it ({@code CollectionFeedTest}).
+   * A write notices a rollback only if that has moved its own source's position. So a key in
+   * several partitions asks for all positions around each write ({@code CollectionFeedTest}).
    */
-  private boolean switchesTo(Track track) {
-    return tracks.size() > 1 && !lastWritten().equals(Optional.of(track));
-  }
-
-  /**
-   * A key that is new or has moved may have older records in a partition that is not scanned yet.
-   */
-  private long writableBelow(Track track) {
-    Partition partition = track.partition;
-    boolean staysHere = tracks.size() == 1 && track.first() < partition.ordered;
-    return staysHere ? partition.scanned() : partition.ordered;
+  private boolean isSpread() {
+    return tracks.size() > 1;
   }
 
   void take(Outcome outcome) {
     calling = false;
     switch (outcome) {
-      case Found found -> found(found.positions());
-      case Saved saved -> saved(saved.write());
+      case Found found -> found(found);
+      case Saved saved -> saved(saved.write(), saved.change());
       case Rejected rejected -> rejected(rejected.write(), rejected.why());
       case Conflict met -> {
         conflict = met;
@@ -176,19 +172,21 @@ final class CollectionFeed {
         if (failed.call() instanceof Write write) {
           roomLimit = Math.ceilDiv(write.entries().size(), 2);
         }
+        wasAway = true;
         rest(failed.why());
       }
     }
   }
 
-  private void found(Map<String, Long> positions) {
+  private void found(Found found) {
+    Map<String, Long> positions = found.positions();
     ToLongFunction<Track> saved = track -> positions.getOrDefault(track.partition.source, 0L);
     List<Track> moved =
         tracks.stream().filter(it -> saved.applyAsLong(it) != it.position()).toList();
     boolean wentBack = moved.stream().anyMatch(it -> saved.applyAsLong(it) < it.position());
     Conflict unexplained = moved.isEmpty() ? conflict : null;
     conflict = null;
-    if (wentBack && lastWritten().filter(last -> !moved.contains(last)).isPresent()) {
+    if (wentBack && tracks.stream().anyMatch(it -> it.isUnconfirmed() && !moved.contains(it))) {
       rest(
           "it has lost one partition's records, and has later ones of another. Roll it back"
               + " again, so that all can be saved in order");
@@ -196,20 +194,17 @@ final class CollectionFeed {
       rest(unexplained.why());
     } else {
       for (Track track : tracks) {
-        track.foundAt(saved.applyAsLong(track));
-        if (!moved.isEmpty()) {
-          track.setTurn(0);
-        }
+        track.foundAt(saved.applyAsLong(track), found.change());
       }
       state = State.SURE;
       justAsked = true;
+      wasAway = false;
     }
   }
 
-  private void saved(Write write) {
-    state = switchesTo(write.track()) ? State.UNSURE : State.SURE;
-    write.track().setTurn(lastWritten().map(Track::turn).orElse(0L) + 1);
-    write.track().saved(write.entries());
+  private void saved(Write write, long change) {
+    state = isSpread() ? State.UNSURE : State.SURE;
+    write.track().saved(write.entries(), change);
     failing = false;
     searchLimit = Math.min(MAX_RECORDS, 2 * searchLimit);
     // A write that lacks room takes the client's whole timeout to fail, so this grows slowly.
@@ -224,7 +219,7 @@ final class CollectionFeed {
       searchLimit = write.entries().size() / 2;
     } else if (track.mayHaveSaved(entry)) {
       rest(
-          ("it had been past offset %d of %s, and now refuses that record: %s. Give it back the"
+          ("it may once have saved offset %d of %s, and now refuses it: %s. Give it back the"
                   + " fields that it had. Or, to skip the record, make any write to it with the"
                   + " header 'Tidemark-Source: %s=%d'")
               .formatted(
@@ -249,9 +244,5 @@ final class CollectionFeed {
 
   private List<Track> behind() {
     return tracks.stream().filter(Track::isBehind).toList();
-  }
-
-  private Optional<Track> lastWritten() {
-    return tracks.stream().filter(it -> it.turn() > 0).max(Comparator.comparingLong(Track::turn));
   }
 }

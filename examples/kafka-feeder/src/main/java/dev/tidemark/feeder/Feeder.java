@@ -1,7 +1,6 @@
 package dev.tidemark.feeder;
 
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.feeder.SourceWriter.Ask;
 import dev.tidemark.feeder.SourceWriter.Failed;
 import dev.tidemark.feeder.SourceWriter.Found;
 import dev.tidemark.feeder.SourceWriter.Outcome;
@@ -127,10 +126,13 @@ public final class Feeder {
     try {
       if (outcome instanceof Found found) {
         reader.verifyPositions(feed, found.positions());
+        if (found.wasReplaced()) {
+          reader.doubtBacklog(feed);
+        }
       }
       return outcome;
     } catch (RetriableException e) {
-      return new Failed(new Ask(feed.name), "Kafka cannot confirm its position: " + e.getMessage());
+      return new Failed(feed.ask(), "Kafka cannot confirm its position: " + e.getMessage());
     }
   }
 

@@ -1,10 +1,12 @@
 package dev.tidemark.feeder;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.record.RecordBatch;
 
 /**
  * Shows that what was read is a whole piece of the log that was read before, or throws. A consumer
@@ -15,11 +17,13 @@ final class LogCheck {
   private final Topic topic;
   private final Cursor committed;
   private final Cursor uncommitted;
+  private final BatchHeaders headers;
 
   LogCheck(Properties kafka, Topic topic) {
     this.topic = topic;
     committed = Cursor.ofSingleBatches(kafka, IsolationLevel.READ_COMMITTED);
     uncommitted = Cursor.ofSingleBatches(kafka, IsolationLevel.READ_UNCOMMITTED);
+    headers = new BatchHeaders(kafka, topic);
   }
 
   /** To be called after the chunk was read, and before it is used. */
@@ -57,16 +61,19 @@ final class LogCheck {
 
   /**
    * Offsets without a committed record must be aborted records, or the markers that end
-   * transactions. No consumer shows a marker, but each is a batch that moves it on by one.
+   * transactions. So each is in a batch that still has all its records.
    */
   private void requireTransactions(Partition partition, long from, long to) {
     for (long at = from; at < to; ) {
       try {
-        Chunk batch = uncommitted.read(partition.id, at);
-        if (batch.to() - at != Math.max(1, batch.records().size())) {
+        RecordBatch batch = headers.read(partition.id, at);
+        long records = Objects.requireNonNullElse(batch.countOrNull(), 0);
+        boolean isWhole =
+            batch.isControlBatch() || records == batch.nextOffset() - batch.baseOffset();
+        if (batch.baseOffset() > at || !isWhole) {
           throw CannotGoOnException.compacted(partition, at);
         }
-        at = batch.to();
+        at = batch.nextOffset();
       } catch (OffsetOutOfRangeException _) {
         at = startPast(partition, at);
       }

@@ -1,9 +1,12 @@
 package dev.tidemark.feeder;
 
+import dev.tidemark.api.WriteResponse;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +20,21 @@ import java.util.Map;
 final class SourceWriter {
   sealed interface Call {}
 
-  /** Asks for a collection's positions. */
-  record Ask(String collection) implements Call {}
+  /**
+   * Asks for a collection's positions.
+   *
+   * @param since unless it is {@link Track#NO_CHANGE}, also asks whether the rows were replaced
+   *     after this change
+   */
+  record Ask(String collection, long since) implements Call {}
 
   record Write(Track track, long after, List<Entry> entries) implements Call {}
 
   sealed interface Outcome {}
 
-  record Found(Map<String, Long> positions) implements Outcome {}
+  record Found(Map<String, Long> positions, long change, boolean wasReplaced) implements Outcome {}
 
-  record Saved(Write write) implements Outcome {}
+  record Saved(Write write, long change) implements Outcome {}
 
   /** There is no such collection, or none that the token may see. */
   record Absent(String why) implements Outcome {}
@@ -50,7 +58,7 @@ final class SourceWriter {
   Outcome make(Call call) {
     try {
       return switch (call) {
-        case Ask ask -> new Found(tidemark.admin().status(ask.collection()).sources());
+        case Ask ask -> find(ask);
         case Write write -> send(write);
       };
     } catch (TidemarkException refusal) {
@@ -62,6 +70,25 @@ final class SourceWriter {
     }
   }
 
+  private Found find(Ask ask) {
+    CollectionStatus status = tidemark.admin().status(ask.collection());
+    boolean hasChanged = ask.since() != Track.NO_CHANGE && status.saved() != ask.since();
+    return new Found(status.sources(), status.saved(), hasChanged && wasReplaced(ask));
+  }
+
+  /** By a rollback, a publish or a restore. */
+  private boolean wasReplaced(Ask ask) {
+    try {
+      CollectionSpec spec = tidemark.admin().buildRules(ask.collection()).spec();
+      return spec.edition() > ask.since()
+          || spec.lost().stream().anyMatch(gap -> gap.through() > ask.since());
+    } catch (TidemarkException refusal) {
+      throw refusal.code() == ErrorCode.FORBIDDEN
+          ? new IllegalStateException("the token may not write", refusal)
+          : refusal;
+    }
+  }
+
   private Outcome send(Write write) {
     var lines = new ByteArrayOutputStream();
     for (Entry entry : write.entries()) {
@@ -70,9 +97,10 @@ final class SourceWriter {
     }
     long end = write.entries().getLast().offset() + 1;
     var position = new SourcePosition(write.track().partition.source, end, write.after());
-    return tidemark.write(write.track().collection, lines.toByteArray(), position).duplicate()
+    WriteResponse reply = tidemark.write(write.track().collection, lines.toByteArray(), position);
+    return reply.duplicate()
         ? new Conflict("it has those records already")
-        : new Saved(write);
+        : new Saved(write, reply.change());
   }
 
   private static Outcome judgeAsk(Call ask, TidemarkException refusal) {
@@ -90,7 +118,7 @@ final class SourceWriter {
       case CONFLICT -> new Conflict(why);
       case FORBIDDEN -> {
         // A token that sees the collection and may not write to it can write to none.
-        Outcome asked = make(new Ask(write.track().collection));
+        Outcome asked = make(new Ask(write.track().collection, Track.NO_CHANGE));
         if (asked instanceof Found) {
           throw refusal;
         }

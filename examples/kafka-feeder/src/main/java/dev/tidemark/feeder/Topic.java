@@ -13,11 +13,14 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 
 /** Asks Kafka about the topic that had this name when the feeder started. */
 final class Topic {
@@ -63,6 +66,19 @@ final class Topic {
 
   long startOf(TopicPartition partition) {
     return await(offsets(List.of(partition), OffsetSpec.earliest())).values().iterator().next();
+  }
+
+  long endOf(TopicPartition partition) {
+    return await(offsets(List.of(partition), OffsetSpec.latest())).values().iterator().next();
+  }
+
+  Node leaderOf(TopicPartition partition) {
+    return describe().partitions().stream()
+        .filter(it -> it.partition() == partition.partition())
+        .map(TopicPartitionInfo::leader)
+        .filter(leader -> leader != null && !leader.isEmpty())
+        .findAny()
+        .orElseThrow(() -> new LeaderNotAvailableException(partition + " has no leader"));
   }
 
   /** The latest offsets are also past the records of open transactions. */

@@ -173,10 +173,15 @@ final class TopicReader {
     if (open != null && open.ends().isDone()) {
       cut = null;
       Map<TopicPartition, Long> ends = Topic.await(open.ends());
-      if (partitions.stream().allMatch(it -> it.scanned() >= ends.getOrDefault(it.id, 0L))) {
-        partitions.forEach(it -> it.ordered = open.scanned().get(it.id.partition()));
-      } else {
-        cut = open;
+      List<Partition> behind =
+          partitions.stream().filter(it -> it.scanned() < ends.getOrDefault(it.id, 0L)).toList();
+      for (Partition partition : partitions) {
+        // Within a partition the offsets give the order, so it waits only for the others.
+        if (behind.stream().allMatch(partition::equals)) {
+          partition.ordered = open.scanned().get(partition.id.partition());
+        } else {
+          cut = open;
+        }
       }
     }
     if (cut == null && isOrdering()) {
@@ -217,6 +222,14 @@ final class TopicReader {
         throw CannotGoOnException.expired(gone, saved);
       }
     }
+  }
+
+  /**
+   * While the feeder was away, records may have been saved and then rolled back with their field.
+   * Skipping them as bad would lose them for good ({@code KafkaFaultsTest}).
+   */
+  void doubtBacklog(CollectionFeed feed) {
+    feed.tracks().forEach(track -> track.doubtBelow(topic.endOf(track.partition.id)));
   }
 
   private Partition of(TopicPartition id) {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 
 /** One collection's records in one partition, and how far they are saved. */
 final class Track {
+  static final long NO_CHANGE = -1;
   private static final int MAX_GAPS = 8;
 
   /**
@@ -21,7 +22,9 @@ final class Track {
    * @param position where the collection is believed to be
    * @param next at that position, it needs no record below this offset
    * @param highest the highest position that it is known to have had
-   * @param turn among a collection's tracks, the highest was written last. 0 is not known.
+   * @param doubted records below this offset may have been saved and rolled back unseen
+   * @param change the collection's newest change that was heard of, or {@link #NO_CHANGE}
+   * @param unconfirmed whether it was written since the collection last gave all its positions
    * @param gaps for some earlier positions, the offset of the record that was saved next
    * @param skipped the first and last offsets of each run of records that were skipped as bad
    */
@@ -32,11 +35,13 @@ final class Track {
       long position,
       long next,
       long highest,
-      long turn,
+      long doubted,
+      long change,
+      boolean unconfirmed,
       Map<Long, Long> gaps,
       Map<Long, Long> skipped) {
     static Stored at(long first) {
-      return new Stored(first, false, first, 0, first, 0, 0, Map.of(), Map.of());
+      return new Stored(first, false, first, 0, first, 0, 0, NO_CHANGE, false, Map.of(), Map.of());
     }
   }
 
@@ -50,7 +55,9 @@ final class Track {
   private long position;
   private long next;
   private long highest;
-  private long turn;
+  private long doubted;
+  private long change;
+  private boolean unconfirmed;
 
   /** The timestamp of the record at {@link #next}, once that has been found. */
   private OptionalLong nextTime = OptionalLong.empty();
@@ -64,25 +71,42 @@ final class Track {
     position = stored.position();
     next = stored.next();
     highest = stored.highest();
-    turn = stored.turn();
+    doubted = stored.doubted();
+    change = stored.change();
+    unconfirmed = stored.unconfirmed();
     gaps = new HashMap<>(stored.gaps());
     skipped = new TreeMap<>(stored.skipped());
   }
 
   Stored stored() {
-    return new Stored(first, hasEarlier, end, position, next, highest, turn, gaps, skipped);
+    return new Stored(
+        first,
+        hasEarlier,
+        end,
+        position,
+        next,
+        highest,
+        doubted,
+        change,
+        unconfirmed,
+        gaps,
+        skipped);
   }
 
   long first() {
     return first;
   }
 
-  long turn() {
-    return turn;
+  long change() {
+    return change;
   }
 
-  void setTurn(long number) {
-    turn = number;
+  boolean isUnconfirmed() {
+    return unconfirmed;
+  }
+
+  void doubtBelow(long offset) {
+    doubted = offset;
     partition.markChanged();
   }
 
@@ -125,7 +149,9 @@ final class Track {
     }
   }
 
-  void saved(List<Entry> entries) {
+  void saved(List<Entry> entries, long asChange) {
+    change = asChange;
+    unconfirmed = true;
     rememberGap(entries.getFirst().offset());
     position = entries.getLast().offset() + 1;
     highest = Math.max(highest, position);
@@ -156,7 +182,8 @@ final class Track {
   }
 
   boolean mayHaveSaved(Entry entry) {
-    return entry.offset() < highest && !wasSkipped(entry);
+    boolean isDoubted = entry.offset() < doubted && entry.ids().isPresent();
+    return (entry.offset() < highest || isDoubted) && !wasSkipped(entry);
   }
 
   private boolean wasSkipped(Entry entry) {
@@ -169,7 +196,10 @@ final class Track {
   }
 
   /** Takes the position that the collection says it has. */
-  void foundAt(long saved) {
+  void foundAt(long saved, long newestChange) {
+    change = newestChange;
+    unconfirmed = false;
+    partition.markChanged();
     highest = Math.max(highest, Math.max(position, saved));
     hasEarlier |= 0 < saved && saved <= first;
     if (saved > position) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.feeder.SourceWriter.Ask;
 import dev.tidemark.feeder.SourceWriter.Call;
+import dev.tidemark.feeder.SourceWriter.Conflict;
 import dev.tidemark.feeder.SourceWriter.Failed;
 import dev.tidemark.feeder.SourceWriter.Found;
 import dev.tidemark.feeder.SourceWriter.Outcome;
@@ -23,6 +24,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CollectionFeedTest {
   private final CollectionFeed feed = new CollectionFeed("shop");
@@ -73,6 +76,39 @@ class CollectionFeedTest {
     assertThat(savedTimes).containsExactly(0L, 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterRollbackThatMovesOnlyOnePartitionIsReplayed(boolean goesOnInThatOne) {
+    arrive(second, "a");
+    arrive(first, "b");
+    arrive(second, "c");
+    run(this::save);
+    assertThat(savedTimes).containsExactly(0L, 2L, 1L);
+
+    // To a checkpoint of a time when the same records had come one by one.
+    positions.put(second.source, 1L);
+    savedTimes.clear();
+    arrive(goesOnInThatOne ? second : first, "c");
+    run(write -> followsOn(write) ? save(write) : new Conflict("it is elsewhere"));
+
+    assertThat(savedTimes).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void noRecordIsWrittenBeforeTheOtherPartitionsAreScannedAsFar() {
+    arrive(first, "a");
+    run(this::save);
+    arrive(first, "a");
+    first.ordered = 1;
+    run(this::save);
+
+    assertThat(savedTimes).containsExactly(0L);
+  }
+
+  private boolean followsOn(Write write) {
+    return write.after() == positions.getOrDefault(write.track().partition.source, 0L);
+  }
+
   private void rollBack() {
     positions.clear();
     savedTimes.clear();
@@ -84,7 +120,7 @@ class CollectionFeedTest {
       Call call = feed.nextCall().orElse(null);
       switch (call) {
         case null -> {}
-        case Ask _ -> feed.take(new Found(Map.copyOf(positions)));
+        case Ask _ -> feed.take(new Found(Map.copyOf(positions), writes, false));
         case Write write -> feed.take(collection.apply(write));
       }
     }
@@ -96,7 +132,7 @@ class CollectionFeedTest {
     positions.put(source, write.entries().getLast().offset() + 1);
     write.entries().forEach(entry -> savedTimes.add(entry.timestamp()));
     writes++;
-    return new Saved(write);
+    return new Saved(write, writes);
   }
 
   private void arrive(Partition partition, String id) {

@@ -127,8 +127,8 @@ public final class Import {
   }
 
   /**
-   * A file was checked before. But if it is too long for a list of its ids, and some are forgotten, only a
-   * look-up shows that an id's last line would keep a value of its earlier ones.
+   * A file was checked before. But if it is too long for a list of its ids, and some are forgotten,
+   * only a look-up shows that an id's last line would keep a value of its earlier ones.
    */
   private void check(RowSource source, Line line, Consumer<Line> onward) {
     if (check != null && (source.isStream() || (upserts && named.hasForgotten()))) {

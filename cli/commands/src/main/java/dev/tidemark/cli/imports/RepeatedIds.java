@@ -41,7 +41,9 @@ final class RepeatedIds {
             .allMatch(hash -> Arrays.binarySearch(hashes, 0, rows, hash) >= 0);
   }
 
-  /** The ids that may have been added more than once. Past the limit any may, and none is listed. */
+  /**
+   * The ids that may have been added more than once. Past the limit any may, and none is listed.
+   */
   static final class Repeats {
     static final Repeats ANY = new Repeats(new long[0]);
 

@@ -34,7 +34,8 @@ final class UnnamedFields {
   /** Throws, before anything is saved, for a row that would be too long as an upsert. */
   void checkAhead(CollectionSpec spec) {
     learn(spec.fields().stream().map(Field::name).toList());
-    ObjectNode most = Json.MAPPER.createObjectNode().put(Columns.PATCH, true).put(Columns.UPSERT, true);
+    ObjectNode most =
+        Json.MAPPER.createObjectNode().put(Columns.PATCH, true).put(Columns.UPSERT, true);
     fields.forEach(most::putNull);
     int surelyFits = Limits.MAX_ROW_BYTES - Json.write(most).length;
     if (source.longestLine() > surelyFits) {

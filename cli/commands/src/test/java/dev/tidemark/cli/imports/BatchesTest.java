@@ -3,8 +3,8 @@ package dev.tidemark.cli.imports;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.api.Edit;
 import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.model.ErrorCode;
@@ -74,7 +74,8 @@ class BatchesTest {
     var json = new byte[1_023];
     batches.expect(rows, (long) rows * json.length);
     for (int row = 0; row < rows; row++) {
-      batches.add(new Line(row, "p" + row, upserts, upserts, false, Edit.NO_REVISION, Set.of(), json));
+      batches.add(
+          new Line(row, "p" + row, upserts, upserts, false, Edit.NO_REVISION, Set.of(), json));
     }
     batches.flush();
     return lengths;

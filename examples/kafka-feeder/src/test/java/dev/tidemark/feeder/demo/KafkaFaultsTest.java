@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Release;
 import dev.tidemark.local.Role;
@@ -98,11 +99,15 @@ class KafkaFaultsTest {
     scene.awaitStop("is compacted");
   }
 
-  @Test
-  void soIsOneThatWasCompactedForAWhile() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatWasCompactedForAWhile(boolean leavesEmptyBatches) throws Exception {
     configure("segment.ms", "1");
     configure("min.cleanable.dirty.ratio", "0");
     for (int n = 0; n < 10; n++) {
+      if (leavesEmptyBatches) {
+        scene.newProducer(Map.of());
+      }
       scene.put(0, shop, "p" + n, n);
     }
     configure("cleanup.policy", "compact");
@@ -247,6 +252,21 @@ class KafkaFaultsTest {
   }
 
   @Test
+  void soDoesAKeyThatSeemsToStayInItsPartition() throws Exception {
+    scene.growTo(2);
+    feedOneRow();
+    Producer<String, String> open = transactional();
+    open.beginTransaction();
+    scene.send(1, shop, count("a", 2));
+    scene.newProducer(Map.of());
+    scene.send(0, shop, count("a", 3));
+    scene.awaitLog("open transaction");
+    open.commitTransaction();
+
+    scene.awaitRows(shop, Map.of("a", 3));
+  }
+
+  @Test
   void keysOfDraftsAndKeysOutsideTheTokenStopNobody() throws Exception {
     client.admin().createDraft(shop, "nightly", DraftRequest.EMPTY);
     scene.put(0, shop + "/nightly", "x", 1);
@@ -300,6 +320,63 @@ class KafkaFaultsTest {
       client.admin().addField(shop, stock);
       scene.awaitRows(shop, Map.of("a", 1, "b", 1, "c", 1));
     }
+  }
+
+  @Test
+  void itAlsoHoldsOneThatWasSavedAndRolledBackWhileItWasDown() throws Exception {
+    feedOneRow();
+    scene.killFeeder();
+    scene.send(0, shop, "no JSON");
+    saveUnseenAndRollBack();
+    scene.startFeeder();
+    scene.awaitLog("\"stock\"");
+    assertThat(scene.log()).contains("Skipped offset 1").doesNotContain("Skipped offset 2");
+    scene.killFeeder();
+    client.admin().addField(shop, Field.of("stock", FieldType.LONG));
+    scene.startFeeder();
+
+    scene.awaitRows(shop, Map.of("a", 1, "b", 1));
+  }
+
+  @Test
+  void aRollbackBeforeItsLastWriteMakesItHoldNoBadRecord() throws Exception {
+    feedOneRow();
+    client.admin().checkpoint(shop, "good");
+    client.admin().rollback(shop, "good");
+    scene.put(0, shop, "a", 2);
+    scene.awaitRows(shop, Map.of("a", 2));
+    scene.awaitBookmarked();
+    scene.killFeeder();
+    client.write(shop, new Batch().delete("none"));
+    scene.send(0, shop, "{'id': 'bad', 'n': 'free'}");
+    scene.put(0, shop, "a", 3);
+    scene.startFeeder();
+
+    scene.awaitRows(shop, Map.of("a", 3));
+  }
+
+  @Test
+  @KnownBug(id = "FEED-16", fails = "Skipped offset 0")
+  void aFeederWithoutBookmarksHoldsARecordThatAnotherHadSaved() throws Exception {
+    saveUnseenAndRollBack();
+    scene.startFeeder();
+    scene.awaitLog("\"stock\"");
+
+    assertThat(scene.log()).doesNotContain("Skipped");
+  }
+
+  @Test
+  @KnownBug(id = "FEED-17", fails = "passed over in silence")
+  void aFeederWithoutBookmarksSeesThatASavedOffsetHasAnotherRecord() throws Exception {
+    // The shop is as a record that Kafka has since lost would have left it.
+    client.write(shop, new Batch().delete("none"), new SourcePosition(scene.source(), 1, 0L));
+    scene.put(0, shop, "a", 1);
+    scene.send(0, shop, "no JSON");
+    scene.startFeeder();
+    Scene.patiently()
+        .until(() -> scene.log().contains("Skipped") || scene.log().contains("has stopped"));
+
+    assertThat(scene.log()).as("passed over in silence").contains("Kafka has lost the end");
   }
 
   @Test
@@ -367,6 +444,18 @@ class KafkaFaultsTest {
     scene.startFeeder();
     scene.awaitRows(shop, Map.of("a", 1));
     scene.awaitBookmarked();
+  }
+
+  /** As another feeder would, or this one if it was killed before the answer. */
+  private void saveUnseenAndRollBack() throws Exception {
+    client.admin().checkpoint(shop, "good");
+    client.admin().addField(shop, Field.of("stock", FieldType.LONG));
+    long end = scene.send(0, shop, "{'id': 'b', 'n': 1, 'stock': 4}");
+    client.write(
+        shop,
+        new Batch().put("b", Map.of("n", 1, "stock", 4)),
+        new SourcePosition(scene.source(), end, null));
+    client.admin().rollback(shop, "good");
   }
 
   /** A row reaches {@code n} only if its records take effect in order. */
