@@ -4,8 +4,6 @@ import { h } from "./dom.js";
 import { KINDS, stateBadge } from "./health.js";
 import { byName, count, duration, linkTo, quiet, size } from "./parts.js";
 
-const MAX_ROWS = 200;
-
 const WORST_FIRST = Object.keys(KINDS);
 
 /** @param {Summary} collection */
@@ -46,7 +44,7 @@ export function collectionsView(collections, filter, chosen) {
     {},
     columns.map((name) => h("th", { scope: "col" }, name)),
   );
-  const rows = matching.slice(0, MAX_ROWS).map((each) => row(each, chosen));
+  const rows = matching.map((each) => row(each, chosen));
   const table = h("table", {}, h("thead", {}, head), h("tbody", {}, rows));
   return rows.length === collections.length
     ? [table]

@@ -15,17 +15,28 @@ export function freshnessView(recent, samples) {
   const top = Math.max(1, ...samples.map((each) => each.recent.p99_ms));
   const end = samples.at(-1)?.at ?? 0;
   const span = Math.max(10_000, end - (samples[0]?.at ?? 0));
-  /** @type {(tone: string, stat: "p50_ms" | "p99_ms") => Element} */
+  // A minute without writes has no freshness. As 0 ms it would look like the best (shown.test.js).
+  /** @type {(typeof samples)[]} */
+  const runs = [];
+  samples.forEach((each, i) => {
+    if (each.recent.seals === 0) return;
+    if (samples[i - 1]?.recent.seals) runs.at(-1)?.push(each);
+    else runs.push([each]);
+  });
+  /** @type {(tone: string, stat: "p50_ms" | "p99_ms") => Element[]} */
   const line = (tone, stat) =>
-    h("polyline", {
-      class: tone,
-      points: samples
-        .map(
-          (each) =>
-            `${100 - (100 * (end - each.at)) / span},${95 - 90 * (each.recent[stat] / top)}`,
-        )
-        .join(" "),
-    });
+    runs.map((run) =>
+      h("polyline", {
+        class: tone,
+        points: run
+          .map(
+            (each) =>
+              `${100 - (100 * (end - each.at)) / span},${95 - 90 * (each.recent[stat] / top)}`,
+          )
+          .join(" "),
+      }),
+    );
+  const peak = `, up to ${duration(top)} in the last ${Math.round(span / 1000)} s`;
   /** @param {number} ms */
   const time = (ms) => (recent.seals > 0 ? duration(ms) : "–");
   return [
@@ -48,7 +59,7 @@ export function freshnessView(recent, samples) {
     ),
     legend([
       ["current", "p50"],
-      ["superseded", `p99, up to ${duration(top)} in the last ${Math.round(span / 1000)} s`],
+      ["superseded", `p99${runs.length > 0 ? peak : ""}`],
     ]),
   ];
 }

@@ -137,23 +137,49 @@ function drawCollections() {
   find("main", HTMLElement).classList.toggle("stale", error !== undefined);
 }
 
-/** What the table shows or is fetching, and when that was asked. */
-let shown = { search: "", version: 0, at: 0 };
+const NOTHING = { collection: "", search: "", version: 0, at: 0 };
 
-/** Searches at each keystroke, and at most once a second for a new version. */
+/** What the table shows or is fetching, and when that was asked. */
+let shown = { ...NOTHING };
+
+/**
+ * Keeps the table up to date, unless the collection may sleep. A search would wake it or keep it
+ * awake, and so could put one that is in use to sleep (shown.test.js).
+ */
 async function drawRows() {
   const status = collection.value;
   if (status === undefined) {
-    shown = { search: "", version: 0, at: 0 };
+    shown = { ...NOTHING };
     return show(find("#rows", HTMLElement), []);
   }
-  if (status.state === "asleep" && query.value === "") {
-    shown = { search: "", version: 0, at: 0 };
-    const note = "It is asleep, and a search wakes it.";
-    return show(find("#rows", HTMLElement), rowsView(status, undefined, note));
-  }
+  const asleep = status.state === "asleep";
+  if (!asleep && status.residency !== "on_demand") return searchRows();
+  if (shown.collection === identity(status)) return;
+  shown = { ...NOTHING };
+  const note = asleep
+    ? "It is asleep, and a search wakes it."
+    : "It is on demand, and a search keeps it awake.";
+  show(
+    find("#rows", HTMLElement),
+    rowsView(status, undefined, `${note} Type or press Enter in the box to search.`),
+  );
+}
+
+/** @param {Schemas["CollectionStatus"]} status */
+const identity = ({ name, id }) => `${name} ${id}`;
+
+function searchAsAsked() {
+  shown.search = "";
+  void searchRows();
+}
+
+/** Searches at once for another query, and at most once a second for a new version. */
+async function searchRows() {
+  const status = collection.value;
+  if (status === undefined) return;
   const asked = {
-    search: JSON.stringify([status.name, status.id, status.fields, query.value]),
+    collection: identity(status),
+    search: JSON.stringify([identity(status), status.fields, query.value]),
     version: status.current.version,
     at: performance.now(),
   };
@@ -171,7 +197,9 @@ async function drawRows() {
   if (error?.retryable) shown.version = 0;
   // A token that may not search is not tried again for each version.
   if (error?.code === "forbidden") shown.at = Infinity;
-  show(find("#rows", HTMLElement), rowsView(status, value, error?.message));
+  // The node's own reason can be a bare socket error, which does not say what is down.
+  const what = error?.code === "unavailable" ? "Not every shard can be searched now: " : "";
+  show(find("#rows", HTMLElement), rowsView(status, value, error && what + error.message));
 }
 
 function drawNodes() {
@@ -192,7 +220,8 @@ function draw(selector, { value, error }, view) {
 }
 
 collectionFilter.addEventListener("input", drawCollections);
-query.addEventListener("input", drawRows);
+query.addEventListener("input", searchAsAsked);
+query.addEventListener("keydown", ({ key }) => key === "Enter" && searchAsAsked());
 nodeFilter.addEventListener("input", drawNodes);
 
 find("#slow", HTMLElement).addEventListener("click", ({ target }) => {

@@ -68,9 +68,10 @@ export function rowsView(status, answer, problem) {
       fields.map(({ name }) => h("td", {}, cell(hit, name))),
     ),
   );
+  const part = answer && answer.total > rows.length ? ` Showing the first ${rows.length}.` : "";
   const found =
     answer &&
-    `${count(answer.total)} found in version ${answer.version}${MATCHED[answer.matched ?? "all_words"]}.`;
+    `${count(answer.total)} found in version ${answer.version}${MATCHED[answer.matched ?? "all_words"]}.${part}`;
   return [
     quiet(problem ?? found ?? "Loading…"),
     h(
