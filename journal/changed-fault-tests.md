@@ -820,3 +820,7 @@ A model that wrote none of these read each difference. It ran the earlier forms 
 | `CrampedTailsTest`'s new planner was split into two cases, after it had failed with 10 plain flushes where 9 were allowed (7f2a9ef4). | **Looser in one part, and it was not listed.** Nothing now bounds the jobs after a burst. The bound without a burst is tighter, and failed when the long pause of inherited tails was taken out. Neither form noticed a new planner that takes every summary to be old. |
 | `GrowthWatch` allows 16 more threads again (9c26fe17). | Looser than that mend, and as it was at 8d31b004. The measured spread supports it, but a leak of under about 30 threads in a run can pass. |
 | The renames (3fcf34ed, 3b4629ee, 4b9359b9) | Compared word by word: only names and comments differ, and one rule was added. |
+
+## Restored for TEST-2
+
+`CopyHistoryTest` has 8 seeds again, where it had 6. The first 16 passed in one run. [TEST-2](bugs/TEST-2.md) and [TEST-3](bugs/TEST-3.md) list what is left.

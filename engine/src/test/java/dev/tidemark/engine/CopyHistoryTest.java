@@ -44,7 +44,7 @@ class CopyHistoryTest extends EditingTest {
   private int ids;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 6));
+    return IntStream.range(0, Integer.getInteger("seeds", 8));
   }
 
   @ParameterizedTest

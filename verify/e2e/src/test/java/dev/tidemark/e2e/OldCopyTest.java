@@ -12,6 +12,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.coordinator.disk.GenerationFile;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
@@ -149,6 +150,14 @@ class OldCopyTest {
     assertThat(writeWithANewNode()).as("a number that was never given out").isGreaterThan(lost);
     assertThat(search(0).version()).isGreaterThan(lostVersion);
     assertIsLost(lost);
+  }
+
+  @Test
+  @KnownBug(id = "LOG-21", fails = "the acknowledged rows")
+  void aCopyThatNothingShowsDoesNotGoOnWithoutAcknowledgedWrites() throws IOException {
+    loseWritesThatTheStoreNeverHeardOf();
+
+    assertThat(search(writeWithANewNode()).hits()).as("the acknowledged rows").hasSize(5);
   }
 
   @Test
