@@ -13,3 +13,5 @@
 **Test.** `SupervisedEngineTest.aReplyPastTheLimitFailsOnlyItsCall` and `ProcessEngineTest.thePartialsOfUnansweredMergesAreBounded`. The node now peaks at 301 MiB.
 
 **Still open.** With 64 queries for 30 MiB each at once, the entry peaked at 663, 709 and 740 MiB in three runs. Other nodes' replies are decoded before they are counted, which may be the rest.
+
+`LargeResultsTest` sends such a flood, and is expected to fail.
