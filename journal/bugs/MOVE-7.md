@@ -11,3 +11,5 @@
 **Cost.** Each try holds writes back for up to 2 s, as any drop does.
 
 **Test.** `MovedCollectionTest.theLastBackupDropsOnlyWhatItHas`.
+
+**What is open.** A move that ends with a plain `drop` still loses those writes, since nothing tells it from the repair of a spoiled collection. `MovedCollectionTest.aMoveThatEndsWithAPlainDropLosesNoWrite` is expected to fail.

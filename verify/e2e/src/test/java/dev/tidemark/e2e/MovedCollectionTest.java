@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import dev.tidemark.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,10 @@ class MovedCollectionTest {
 
   private static Http.Reply write(String name, String key, String rows) {
     return send("POST", name + "/rows", rows, Headers.IDEMPOTENCY_KEY, key);
+  }
+
+  private static Http.Reply rollBack(String name, String key) {
+    return send("POST", name + "/rollback", "{\"checkpoint\": \"good\"}", Headers.IDEMPOTENCY_KEY, key);
   }
 
   private static Cli cli(String coordinator, String store, String collection) {
@@ -129,14 +134,37 @@ class MovedCollectionTest {
   }
 
   @Test
+  void aWriteThatFoundNoCollectionCanBeSentAgainToOneThatIsCreated() {
+    assertThat(write("lazy", "first", ROW).status()).isEqualTo(404);
+    create("lazy", "cell2").ok();
+    write("lazy", "first", ROW).ok();
+  }
+
+  @Test
+  @KnownBug(id = "MOVE-7", fails = "the moved rows")
+  void aMoveThatEndsWithAPlainDropLosesNoWrite() {
+    create("plain", "first").ok();
+    cli("c1", "store", "plain").ok("backup", dir);
+    write("plain", "late", ROW).ok();
+    send("DELETE", "plain", "");
+    cli("cell2-c1", "store/cell2", "plain").ok("restore", dir);
+
+    assertThat(send("POST", "plain/search", "{}").ok().get("total").asInt()).as("the moved rows").isOne();
+  }
+
+  @Test
   void aMovedCollectionHasItsRowsKeysAndFences() {
     create("shop", "first").ok();
     JsonNode saved = write("shop", "saved", ROW).ok();
     send("POST", "shop/fence", "{\"keys\": [\"fenced\"]}").ok();
 
     cli("c1", "store", "shop").ok("backup", dir, "--drop");
+    assertThat(write("shop", "between", ROW).status()).isEqualTo(404);
+    assertThat(rollBack("shop", "back").status()).isEqualTo(404);
     cli("cell2-c1", "store/cell2", "shop").ok("restore", dir);
 
+    assertThat(write("shop", "between", ROW).body()).contains("has been fenced");
+    assertThat(rollBack("shop", "back").body()).contains("has been fenced");
     assertThat(write("shop", "saved", ROW).ok()).isEqualTo(saved);
     assertThat(write("shop", "fenced", ROW).status()).isEqualTo(409);
     assertThat(send("POST", "shop/search", "{}").ok().get("total").asInt()).isEqualTo(1);

@@ -78,6 +78,11 @@ public final class Fences {
     return Stream.of(key, ofRequestsWithoutToken(key));
   }
 
+  /** What to fence before a request without a token is told that there is no such collection. */
+  public static String ofNotFound(String key) {
+    return ofRequestsWithoutToken(key + "\nnot found");
+  }
+
   private static String ofRequestsWithoutToken(String key) {
     return key + WITHOUT_TOKEN;
   }
@@ -85,11 +90,23 @@ public final class Fences {
   /**
    * A request without a token does not show when it was sent, so one that a proxy has held up would
    * pass for a new one. Once its caller has fenced the key, none passes ({@code LateWritesTest}).
+   * Nor does one whose key got a 404 before its collection was restored ({@code RestoredFencesTest}).
    */
   static boolean stopAny(Catalog catalog, String collection, String key, WriteToken token) {
     return token.lent()
-        && catalog.revisions().of(ANY) > 0
-        && firstGood(catalog, collection, ofRequestsWithoutToken(key)) > 0;
+        && mayHaveFences(catalog)
+        && (firstGood(catalog, collection, ofRequestsWithoutToken(key)) > 0
+            || (hasComeBack(catalog, collection) && firstGood(catalog, collection, ofNotFound(key)) > 0));
+  }
+
+  /** A backup has the fences, but not their mark. */
+  private static boolean mayHaveFences(Catalog catalog) {
+    return catalog.revisions().of(ANY) > 0 || catalog.provenance().restoredFrom() != null;
+  }
+
+  /** Whoever creates a collection after a 404 must be able to send the same write again. */
+  private static boolean hasComeBack(Catalog catalog, String collection) {
+    return catalog.collection(collection).filter(it -> it.spec().history() != 0).isPresent();
   }
 
   /** The first revision that the fences of a key and of the token's request let pass. */

@@ -232,13 +232,7 @@ final class Endpoints {
             .map(String::strip)
             .flatMap(Fences::ofCaller)
             .toList();
-    return service
-        .call(new Call.Fence(request.collection(), keys))
-        .exceptionallyCompose(
-            failure ->
-                Failures.refusal(failure).code() == ErrorCode.NOT_FOUND
-                    ? completedFuture(new Call.Fenced())
-                    : CompletableFuture.failedFuture(failure))
+    return new KeyFences(service).fence(request.collection(), keys)
         .thenApply(Reply::json);
   }
 
@@ -246,7 +240,7 @@ final class Endpoints {
   private CompletableFuture<Reply> saved(Request request, CompletableFuture<Long> change) {
     String collection = request.collection();
     CompletableFuture<Reply> reply =
-        change
+        new KeyFences(service).beforeNotFound(request, change)
             .thenApply(WriteResponse::new)
             .exceptionallyCompose(
                 failure ->

@@ -1,0 +1,62 @@
+package dev.tidemark.core.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.CollectionSpec;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A request without a token that was fenced before a restore stays fenced after it. */
+class RestoredFencesTest {
+  private static final long BASE = Restore.base(1_800_000_000_000L);
+
+  private final Catalog catalog = new Catalog(CatalogImage.EMPTY);
+
+  @Test
+  void aWholeRestoreKeepsTheFencesOfItsBackup() {
+    create();
+    fence(Fences.ofCaller("k").toList());
+    CatalogImage image = catalog.image();
+    CatalogImage backup =
+        image.cut(image.collections(), image.receipts()).with(Provenance.ofRestore(new Provenance.BackupId(7, 1, 0)));
+
+    var restored = new Catalog(Restore.into(CatalogImage.EMPTY, backup, BASE));
+
+    assertThat(stops(restored, "k")).isTrue();
+    assertThat(stops(restored, "other")).isFalse();
+  }
+
+  @Test
+  void aKeyThatFoundNoCollectionIsRefusedByOneThatIsRestored() {
+    create();
+    SavedCollection saved = SavedCollection.of(catalog.image(), "shop").orElseThrow();
+    catalog.replay(new CatalogRecord.Dropped("shop"));
+    fence(List.of(Fences.ofNotFound("k")));
+
+    catalog.replay(saved.as("shop", 2, file -> file).into(catalog, BASE));
+
+    assertThat(stops(catalog, "k")).isTrue();
+    assertThat(stops(catalog, "other")).isFalse();
+  }
+
+  @Test
+  void butNotByOneThatIsCreated() {
+    fence(List.of(Fences.ofNotFound("k")));
+    create();
+    assertThat(stops(catalog, "k")).isFalse();
+  }
+
+  private void create() {
+    catalog.replay(new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+  }
+
+  private void fence(List<String> keys) {
+    Fences.records(catalog, new Call.Fence("shop", keys)).forEach(catalog::replay);
+  }
+
+  private static boolean stops(Catalog in, String key) {
+    return Fences.stopAny(in, "shop", key, in.token().lentTo(1));
+  }
+}
