@@ -130,7 +130,9 @@ final class ForwardedWrite<R> {
             default -> outcome.refused().accept(withTwinInDoubt(why));
           }
         };
-    attempt.accept(fenced, new Outcome<>(outcome.done(), refusedAgain));
+    // Taken for a client's, the node's token would count as expired for a while after a move.
+    WriteToken borne = arrival.token() == null ? fenced.lentTo(arrival.id()) : fenced;
+    attempt.accept(borne, new Outcome<>(outcome.done(), refusedAgain));
   }
 
   private void standIn(TidemarkException why, WriteToken fresh) {

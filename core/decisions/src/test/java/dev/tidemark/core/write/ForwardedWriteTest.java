@@ -28,12 +28,20 @@ class ForwardedWriteTest implements Arrival.Caller, DelayedTokenSource.Clock {
   private boolean keyIsPrivate;
   private boolean sentOnce;
   private boolean hangsUpOnAttempt;
+  private final List<Boolean> lent = new ArrayList<>();
   private final List<Runnable> watchers = new ArrayList<>();
 
   @Test
   void aRefusalIsGivenOnlyOnceTheCallIsFenced() {
     assertThat(run(OLD, ErrorCode.BAD_REQUEST, ErrorCode.STALE_TOKEN))
         .containsExactly("send 1.1", "fence", "send 1.1", "BAD_REQUEST");
+  }
+
+  @Test
+  void everyAttemptSaysWhetherItsTokenIsTheNodes() {
+    run(null, ErrorCode.CONFLICT, ErrorCode.CONFLICT);
+    run(OLD, ErrorCode.CONFLICT, ErrorCode.FENCED);
+    assertThat(lent).containsExactly(true, true, false, false);
   }
 
   @Test
@@ -145,6 +153,7 @@ class ForwardedWriteTest implements Arrival.Caller, DelayedTokenSource.Clock {
             known,
             (token, ended) -> {
               events.add("send " + token);
+lent.add(token.lent());
               if (hangsUpOnAttempt) {
                 watchers.forEach(Runnable::run);
               }
