@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -13,7 +14,7 @@ import java.util.UUID;
  * write or other change ({@code MovedCollectionTest}).
  */
 public record LastBackup(RemoteCatalog catalog, String collection) {
-  /** The first may outlast its token. Each later one copies only what is new. */
+  /** They follow a first backup, which could outlast a token, and copy only what is new. */
   private static final int ROUNDS = 3;
 
   /** Writes the collection's backup, or brings it up to date. */
@@ -22,6 +23,7 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
   }
 
   public Manifest takeAndDrop(Round round) throws IOException {
+    requireFinalized(round.backUp());
     for (int left = ROUNDS; left > 0; left--) {
       String key = UUID.randomUUID().toString();
       WriteToken before = tokenFor(key);
@@ -35,6 +37,15 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
         ErrorCode.CONFLICT,
         "%s was not dropped, since it changed during each backup. Stop its writers, and run this again"
             .formatted(collection));
+  }
+
+  /** Below that level no cell can record the keys and fences of another ({@code LastBackupTest}). */
+  private static void requireFinalized(Manifest backup) {
+    if (backup.catalog().level() < FeatureLevels.SECOND) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "nothing was dropped, since a move would forget the collection's idempotency keys and fences. Finish the upgrade with `tidemark upgrade finalize`, wait ten minutes, and run this again");
+    }
   }
 
   private WriteToken tokenFor(String key) {
