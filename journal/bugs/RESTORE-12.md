@@ -14,6 +14,6 @@
 | Take the highest at the first collection. | A first cell may never have one, and an empty cell of an old service would finalize itself. |
 | Wait a second for old processes before the first term. | They can take longer, as while DNS lags. |
 
-**Cost.** A new cluster that no old process calls still takes the highest level. So finalize before adding a cell, and restore a backup onto one release.
+**Cost.** A new cluster that no old process calls still takes the highest level. So restore a backup onto one release. A new cell [takes the first cell's](UPGRADE-6.md).
 
 **Test.** `FirstLevelTest`.

@@ -76,6 +76,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final CatalogReplica replica = new CatalogReplica(this::announce);
   private final CoordinatorMetrics metrics = new CoordinatorMetrics();
   private final CellFlags flags;
+  private final boolean isLaterCell;
 
   /** The highest base of the clashes that this cell has been part of. */
   private final AtomicLong clashBase = new AtomicLong();
@@ -114,6 +115,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private CoordinatorProcess(CoordinatorConfig config) throws IOException {
     flags = new CellFlags(config.joining());
+    isLaterCell = config.joining() != null;
     // Until its catalog says so too, a later cell must not pass for a cluster on its own.
     Optional.ofNullable(config.joining())
         .ifPresent(to -> fence.learn(new Cells(new CellId(to.cell(), 0, 0), 0, List.of())));
@@ -194,7 +196,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         CellHeartbeat heartbeat =
             parts.own(
                 new CellHeartbeat(
-                    config.joining(), fence, eviction, wire, roster, peers, inbox::call));
+                    config.joining(), fence, eviction, wire, roster, peers, inbox::call, firstLevel::heardFirstCell));
         wire.health().require(fence::whyObsolete).warn(heartbeat::warning).warn(eviction::obstacle);
         listen(config, heartbeat);
       } catch (IOException | RuntimeException e) {
@@ -272,7 +274,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private void chooseFirstLevel() {
     if (firstLevel.isOpen() && leadingTerm() > 0) {
-      firstLevel.beforeOwnProcess();
+      firstLevel.beforeOwnProcess(isLaterCell);
     }
   }
 

@@ -10,12 +10,15 @@ import java.util.function.Supplier;
  * At the highest level they would refuse the old release's nodes, and the restore would finalize
  * the upgrade. So they take the level of the lost cluster's processes, and the highest only if none
  * calls them by the time that one of their own does ({@code FirstLevelTest}).
+ *
+ * <p>A new later cell takes the first cell's level instead, since all cells' nodes call it.
  */
 final class FirstLevel {
   private final CatalogReplica replica;
   private final Supplier<OptionalInt> ofStrangers;
   private final IntConsumer raise;
   private volatile boolean isChosen;
+  private volatile boolean followsFirstCell;
 
   FirstLevel(CatalogReplica replica, Supplier<OptionalInt> ofStrangers, IntConsumer raise) {
     this.replica = replica;
@@ -24,9 +27,22 @@ final class FirstLevel {
   }
 
   /** For the leader, before its planner hears from a node or a worker. */
-  void beforeOwnProcess() {
-    if (isOpen()) {
+  void beforeOwnProcess(boolean isLaterCell) {
+    if (isLaterCell) {
+      heardStranger();
+    } else if (isOpen()) {
       raiseTo(ofStrangers.get().orElse(FeatureLevels.SUPPORTED.highest()));
+    }
+  }
+
+  /**
+   * For a later cell's leader. A first cell that is as new may choose its level just before it
+   * sends a collection here, so a cell that has begun to follow it goes on doing so.
+   */
+  void heardFirstCell(int level) {
+    if (followsFirstCell || !replica.hasHadCollections()) {
+      followsFirstCell = true;
+      raiseTo(level);
     }
   }
 

@@ -28,7 +28,7 @@ class FirstLevelTest {
 
   @Test
   void aNewClusterTakesTheHighest() {
-    level.beforeOwnProcess();
+    level.beforeOwnProcess(false);
     assertThat(replica.level()).isEqualTo(HIGHEST);
   }
 
@@ -36,7 +36,7 @@ class FirstLevelTest {
   void oneThatReplacesAnotherKeepsItsLevelThoughANodeRestarts() {
     ofStrangers = OptionalInt.of(LOWEST);
     level.heardStranger();
-    level.beforeOwnProcess();
+    level.beforeOwnProcess(false);
     assertThat(replica.level()).isEqualTo(LOWEST);
 
     ofStrangers = OptionalInt.of(HIGHEST);
@@ -45,10 +45,22 @@ class FirstLevelTest {
   }
 
   @Test
+  void aNewCellTakesTheFirstCellsLevel() {
+    level.beforeOwnProcess(true);
+    level.heardFirstCell(LOWEST);
+    assertThat(replica.level()).isEqualTo(LOWEST);
+
+    commit(new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+    level.heardFirstCell(HIGHEST);
+    assertThat(replica.level()).isEqualTo(HIGHEST);
+  }
+
+  @Test
   void oneThatIsInUseIsLeftToTheOperator() {
     commit(new CatalogRecord.LevelRaised(LOWEST));
     commit(new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
-    level.beforeOwnProcess();
+    level.beforeOwnProcess(false);
+    level.heardFirstCell(HIGHEST);
     assertThat(replica.level()).isEqualTo(LOWEST);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.cells;
 
+import java.util.function.IntConsumer;
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Roster;
@@ -65,6 +66,7 @@ public final class CellHeartbeat implements AutoCloseable {
   private final Roster roster;
   private final PeerServer peers;
   private final Planner planner;
+  private final IntConsumer heardLevel;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cell-heartbeat").factory());
@@ -87,7 +89,7 @@ public final class CellHeartbeat implements AutoCloseable {
       Wire wire,
       Roster roster,
       PeerServer peers,
-      Planner planner) {
+      Planner planner, IntConsumer heardLevel) {
     this.joining = joining;
     this.fence = fence;
     this.eviction = eviction;
@@ -95,6 +97,7 @@ public final class CellHeartbeat implements AutoCloseable {
     this.roster = roster;
     this.peers = peers;
     this.planner = planner;
+    this.heardLevel = heardLevel;
     var _ =
         Periodic.schedule(wire.linkLoop(), fence::period, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
     var _ =
@@ -211,7 +214,9 @@ public final class CellHeartbeat implements AutoCloseable {
     Cells heard;
     try {
       heard = to.call(join(report), TIMEOUT_MS);
+      heardLevel.accept(to.level());
     } catch (TidemarkException e) {
+      heardLevel.accept(to.level()); // A new cell needs it before it has joined.
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }

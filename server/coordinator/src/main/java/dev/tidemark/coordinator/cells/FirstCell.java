@@ -84,6 +84,11 @@ final class FirstCell implements AutoCloseable {
     return Failures.await(answer);
   }
 
+  /** The first cell's feature level, or the lowest until it has said. */
+  int level() {
+    return wire.level();
+  }
+
   /** Whether the line has reached another first cell than {@code former}, and that one answers. */
   boolean leavesRunning(Coordinators former) {
     if (former.group() == wire.cluster()) {
