@@ -1,7 +1,6 @@
 package dev.tidemark.client;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -11,7 +10,7 @@ import java.util.function.Supplier;
  */
 final class AsyncCall<T> {
   private final Thread thread;
-  private final Stage<T> result = new Stage<>();
+  private final CallStage<T> result = new CallStage<>(new AwaitedCalls(this));
   private volatile boolean stopped;
 
   /** Completes when the call has returned, with whether it had been stopped. */
@@ -44,46 +43,24 @@ final class AsyncCall<T> {
     }
   }
 
-  private boolean stopAnd(BooleanSupplier end) {
+  /** Has the call stop, and says whether it was still under way. */
+  boolean interrupt() {
     if (returned.isDone()) {
-      return end.getAsBoolean();
+      return false;
     }
-
     stopped = true;
     thread.interrupt();
-    boolean unreported = returned.join();
-    boolean ended = end.getAsBoolean();
-    if (unreported) {
-      result.cancel(false);
-    }
-    return ended;
+    return true;
   }
 
-  private final class Stage<U> extends CompletableFuture<U> {
-    @Override
-    public boolean complete(U value) {
-      return stopAnd(() -> super.complete(value));
-    }
+  void awaitReturn() {
+    returned.join();
+  }
 
-    @Override
-    public boolean completeExceptionally(Throwable failure) {
-      return stopAnd(() -> super.completeExceptionally(failure));
-    }
-
-    @Override
-    public boolean cancel(boolean mayInterrupt) {
-      return stopAnd(() -> super.cancel(mayInterrupt));
-    }
-
-    @Override
-    public <V> CompletableFuture<V> newIncompleteFuture() {
-      return new Stage<>();
-    }
-
-    /** A copy is made so that its holder cannot end the original. */
-    @Override
-    public CompletableFuture<U> copy() {
-      return completedFuture(true).thenCompose(_ -> this);
+  /** A call that was stopped reports no outcome, so its future is ended here. */
+  void cancelIfUnreported() {
+    if (returned.join()) {
+      result.cancel(false);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import java.util.function.Function;
+import dev.tidemark.known.KnownBug;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,6 +64,40 @@ class GivingUpTest {
 
     assertThat(endedFirst.join()).isTrue();
     assertThatThrownBy(call::join).isInstanceOf(CancellationException.class);
+  }
+
+  static List<Function<CompletableFuture<String>, CompletableFuture<?>>> joinings() {
+    CompletableFuture<String> saved = AsyncCall.start(() -> "saved", () -> {});
+    saved.join();
+    CompletableFuture<String> open = saved.newIncompleteFuture();
+    CompletableFuture<String> failed = saved.thenApply(it -> it.substring(99));
+    return List.of(
+        it -> saved.thenCombine(it, String::concat),
+        it -> saved.thenCombineAsync(it, String::concat).thenApply(String::strip),
+        it -> saved.thenAcceptBoth(it, (_, _) -> {}),
+        it -> saved.runAfterBoth(saved.runAfterBoth(it, () -> {}), () -> {}),
+        it -> open.applyToEither(it, String::strip),
+        it -> open.acceptEither(it, _ -> {}),
+        it -> open.runAfterEither(it, () -> {}),
+        it -> saved.thenCompose(_ -> it),
+        it -> saved.thenComposeAsync(_ -> it, Runnable::run),
+        it -> failed.exceptionallyCompose(_ -> it));
+  }
+
+  @ParameterizedTest
+  @MethodSource("joinings")
+  void andBeforeAStageThatJoinsItToAnotherCall(Function<CompletableFuture<String>, CompletableFuture<?>> join) {
+    CompletableFuture<?> stage = join.apply(call);
+    CompletableFuture<Boolean> endedFirst = stage.handle((_, _) -> ended.get());
+    stage.cancel(false);
+    assertThat(endedFirst.join()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "CLIENT-31", fails = "the call has ended")
+  void andBeforeAStageThatAnotherClassMakesOfIt() {
+    CompletableFuture.allOf(call).cancel(false);
+    assertThat(ended.get()).as("the call has ended").isTrue();
   }
 
   @Test
