@@ -8,6 +8,8 @@
 
 **Fix.** While coordinators have never had a collection, and another cluster's processes call them, searches get a retryable 503 that says why. Creating a collection is still allowed, and ends that.
 
-**Cost.** None. If every node and worker has restarted, nothing tells the cluster from a new one, and it answers 404. So do calls other than searches, unless they name their cluster as the clients do.
+**Cost.** None.
 
 **Test.** `LostDisksTest`.
+
+**What is open.** If every node and worker has restarted, the coordinators cannot tell their cluster from a new one, and answer 404. So do calls other than searches, unless they name their cluster as the clients do. `LostDisksTest.noSearchGetsAFinal404ThoughEveryProcessHasRestarted` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** Such a draft cannot be filled further, and must be made again. A script that publishes it as it is must pass `expect_saved`. A plain restart costs a draft nothing.
 
 **Tests.** `BegunBeforeABreakTest` and `LostBatchesTest`. The model of every call knows the rule.
+
+**What is open.** On older disks that nothing has noticed, a publish without `expect_saved` passes, since that start looks like any restart. To refuse it would end every draft at each full stop. `BegunBeforeABreakTest.aDraftThatLostABatchOnOlderDisksIsNotPublishedUnchecked` is expected to fail.

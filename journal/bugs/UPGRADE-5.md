@@ -13,6 +13,8 @@
 | Refuse to send the second round's requests. | Ratis has raised the term again by then, which is already above the next leader's. |
 | Let the first round's requests time out before the round does. | A voter with a slow disk would then fail every hand-over. |
 
-**Cost.** A hand-over takes one more round trip. An heir that is cut off between that answer and its votes can still cause one needless election at its return.
+**Cost.** A hand-over takes one more round trip.
 
 **Test.** `HandOverTest.anHeirThatNobodyHearsNeverPassesTheGroupsTerm`, which fails without the fix.
+
+**What is open.** An heir that is cut off between that answer and its votes can still cause one needless election at its return. `HandOverTest.norDoesOneThatIsCutOffOnlyAsItAsksForVotes` is expected to fail.

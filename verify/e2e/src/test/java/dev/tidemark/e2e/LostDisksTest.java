@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import dev.tidemark.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.LocalCluster;
@@ -14,6 +15,22 @@ import org.junit.jupiter.api.Test;
 class LostDisksTest {
   private static final String SHOP = "/v1/collections/shop";
   private static final String VERSIONED = "{\"min_version\": 1, \"min_change\": 1}";
+
+  @Test
+  @KnownBug(id = "RESTORE-15", fails = "the search's status", race = true)
+  void noSearchGetsAFinal404ThoughEveryProcessHasRestarted() {
+    try (LocalCluster cluster = Clusters.named("lost-disks-all").nodes(1).start()) {
+      var http = new Http(cluster.process("n1").url());
+      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+
+      cluster.processes().forEach(LocalProcess::kill);
+      cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
+      cluster.processes().forEach(LocalProcess::start);
+      Eventually.holds(() -> http.get("/v1/cluster").ok());
+
+      assertThat(http.post(SHOP + "/search", "{}").status()).as("the search's status").isNotEqualTo(404);
+    }
+  }
 
   @Test
   void versionedSearchesGoOnUntilTheNewClusterHasACollection() {

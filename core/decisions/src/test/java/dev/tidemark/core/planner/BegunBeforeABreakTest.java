@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import dev.tidemark.known.KnownBug;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -179,6 +181,15 @@ class BegunBeforeABreakTest {
     goBack(kind, rig.log.image());
     await(guarded(new Call.CreateDraft("shop", DRAFT, null, true, true)));
     assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
+  }
+
+  @Test
+  @KnownBug(id = "RESTORE-7", fails = "the publish of a draft that lacks a batch")
+  void aDraftThatLostABatchOnOlderDisksIsNotPublishedUnchecked() {
+    loseABatchOfADraft(Break.OLD_DISKS, true);
+    assertThat(catchThrowable(() -> await(publish(null))))
+        .as("the publish of a draft that lacks a batch")
+        .hasMessageContaining("expect_saved");
   }
 
   private long loseABatchOfADraft(Break kind, boolean copy) {

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.cells;
 
+import dev.tidemark.known.KnownBug;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,6 +104,15 @@ class EvictionTest {
     assertThat(eviction.obstacle()).isEmpty();
     clock.addAndGet(Eviction.SLEEP_MS);
     assertThat(eviction.obstacle()).isPresent();
+  }
+
+  @Test
+  @KnownBug(id = "UPGRADE-7", fails = "an upgraded member's obstacle")
+  void oneThatIsUpgradedDuringAStoreOutageAnswersThoughTheOthersDoNotKnowTheQuestion() {
+    var eviction = new Eviction((_, _) -> DOWN, () -> true, () -> false, List.of());
+    eviction.tick(7, List.of(), 0);
+    eviction.askIfUnsure(() -> failedFuture(new IOException("no such method")));
+    assertThat(eviction.obstacle()).as("an upgraded member's obstacle").isEmpty();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.log;
 
+import java.util.function.ToLongFunction;
+import dev.tidemark.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -160,6 +162,30 @@ class HandOverTest {
           .during(Duration.ofSeconds(2))
           .atMost(Duration.ofMillis(PATIENCE_MS))
           .until(() -> group.get(heir).log.status().term() <= group.get(other).log.status().term());
+    }
+  }
+
+  @Test
+  @KnownBug(id = "UPGRADE-5", fails = "the heir has passed the group's term", race = true)
+  void norDoesOneThatIsCutOffOnlyAsItAsksForVotes() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String old = settle(group);
+      String heir = group.others(old).getFirst();
+      String other = group.others(old).getLast();
+      ToLongFunction<String> term = id -> group.get(id).log.status().term();
+      long before = term.applyAsLong(old);
+      group.slowDisk(other, PATIENCE_MS);
+      group.write(1);
+      group.cutOffAsItStands = heir;
+
+      group.get(old).log.handOver(ReplicatedLog.HAND_OVER_MS).join();
+      group.slowDisk(other, 0);
+
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(Duration.ofMillis(PATIENCE_MS))
+          .failFast("the heir has passed the group's term", () -> term.applyAsLong(heir) > before + 1)
+          .until(() -> true);
     }
   }
 

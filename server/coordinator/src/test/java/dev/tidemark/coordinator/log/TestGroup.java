@@ -110,6 +110,9 @@ final class TestGroup implements AutoCloseable {
   /** If set, the requests for votes of all other members are lost. */
   volatile @Nullable String onlyCandidate;
 
+  /** If set, this member loses all its traffic from the moment that it asks for a vote. */
+  volatile @Nullable String cutOffAsItStands;
+
   private final Wire operator = new Wire("operator", 1, WireOptions.DEFAULT);
   private final Set<String> wiped = new HashSet<>();
 
@@ -160,6 +163,11 @@ final class TestGroup implements AutoCloseable {
     return (address, request, timeoutMs) -> {
       if (noPreVotes && isPreVote(GroupRequest.decode(request))) {
         return CompletableFuture.failedFuture(new IOException("no timeout may elect"));
+      }
+      if (from.id().equals(cutOffAsItStands)
+          && GroupRequest.decode(request) instanceof GroupRequest.Raft asked
+          && asked.kind() == GroupRequest.Kind.VOTE) {
+        faults(from.id(), Set.of("*"), Set.of("*"));
       }
       String candidate = onlyCandidate;
       return candidate != null
