@@ -1,11 +1,10 @@
 package dev.tidemark.client;
 
-import java.util.function.Function;
-import dev.tidemark.known.KnownBug;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +86,8 @@ class GivingUpTest {
 
   @ParameterizedTest
   @MethodSource("joinings")
-  void andBeforeAStageThatJoinsItToAnotherCall(Function<CompletableFuture<String>, CompletableFuture<?>> join) {
+  void andBeforeAStageThatJoinsItToAnotherCall(
+      Function<CompletableFuture<String>, CompletableFuture<?>> join) {
     CompletableFuture<?> stage = join.apply(call);
     CompletableFuture<Boolean> endedFirst = stage.handle((_, _) -> ended.get());
     stage.cancel(false);

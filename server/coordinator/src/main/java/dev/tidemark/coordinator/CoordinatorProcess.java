@@ -196,7 +196,14 @@ public final class CoordinatorProcess implements AutoCloseable {
         CellHeartbeat heartbeat =
             parts.own(
                 new CellHeartbeat(
-                    config.joining(), fence, eviction, wire, roster, peers, inbox::call, firstLevel::heardFirstCell));
+                    config.joining(),
+                    fence,
+                    eviction,
+                    wire,
+                    roster,
+                    peers,
+                    inbox::call,
+                    firstLevel::heardFirstCell));
         wire.health().require(fence::whyObsolete).warn(heartbeat::warning).warn(eviction::obstacle);
         listen(config, heartbeat);
       } catch (IOException | RuntimeException e) {

@@ -90,13 +90,15 @@ public final class Fences {
   /**
    * A request without a token does not show when it was sent, so one that a proxy has held up would
    * pass for a new one. Once its caller has fenced the key, none passes ({@code LateWritesTest}).
-   * Nor does one whose key got a 404 before its collection was restored ({@code RestoredFencesTest}).
+   * Nor does one whose key got a 404 before its collection was restored ({@code
+   * RestoredFencesTest}).
    */
   static boolean stopAny(Catalog catalog, String collection, String key, WriteToken token) {
     return token.lent()
         && mayHaveFences(catalog)
         && (firstGood(catalog, collection, ofRequestsWithoutToken(key)) > 0
-            || (hasComeBack(catalog, collection) && firstGood(catalog, collection, ofNotFound(key)) > 0));
+            || (hasComeBack(catalog, collection)
+                && firstGood(catalog, collection, ofNotFound(key)) > 0));
   }
 
   /** A backup has the fences, but not their mark. */

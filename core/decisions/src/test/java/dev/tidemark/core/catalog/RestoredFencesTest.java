@@ -20,7 +20,9 @@ class RestoredFencesTest {
     fence(Fences.ofCaller("k").toList());
     CatalogImage image = catalog.image();
     CatalogImage backup =
-        image.cut(image.collections(), image.receipts()).with(Provenance.ofRestore(new Provenance.BackupId(7, 1, 0)));
+        image
+            .cut(image.collections(), image.receipts())
+            .with(Provenance.ofRestore(new Provenance.BackupId(7, 1, 0)));
 
     var restored = new Catalog(Restore.into(CatalogImage.EMPTY, backup, BASE));
 
@@ -49,7 +51,8 @@ class RestoredFencesTest {
   }
 
   private void create() {
-    catalog.replay(new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+    catalog.replay(
+        new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
   }
 
   private void fence(List<String> keys) {

@@ -1,10 +1,9 @@
 package dev.tidemark.core.planner;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import dev.tidemark.known.KnownBug;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
@@ -15,6 +14,7 @@ import dev.tidemark.core.catalog.SavedCollection;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;

@@ -153,7 +153,7 @@ class ForwardedWriteTest implements Arrival.Caller, DelayedTokenSource.Clock {
             known,
             (token, ended) -> {
               events.add("send " + token);
-lent.add(token.lent());
+              lent.add(token.lent());
               if (hangsUpOnAttempt) {
                 watchers.forEach(Runnable::run);
               }

@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.io.IOException;
@@ -39,7 +39,9 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
             .formatted(collection));
   }
 
-  /** Below that level no cell can record the keys and fences of another ({@code LastBackupTest}). */
+  /**
+   * Below that level no cell can record the keys and fences of another ({@code LastBackupTest}).
+   */
   private static void requireFinalized(Manifest backup) {
     if (backup.catalog().level() < FeatureLevels.SECOND) {
       throw new TidemarkException(

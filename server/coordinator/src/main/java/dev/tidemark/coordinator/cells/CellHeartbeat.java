@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.cells;
 
-import java.util.function.IntConsumer;
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Roster;
@@ -25,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,7 +89,8 @@ public final class CellHeartbeat implements AutoCloseable {
       Wire wire,
       Roster roster,
       PeerServer peers,
-      Planner planner, IntConsumer heardLevel) {
+      Planner planner,
+      IntConsumer heardLevel) {
     this.joining = joining;
     this.fence = fence;
     this.eviction = eviction;

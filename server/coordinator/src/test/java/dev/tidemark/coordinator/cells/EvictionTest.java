@@ -1,11 +1,11 @@
 package dev.tidemark.coordinator.cells;
 
-import dev.tidemark.known.KnownBug;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
 import java.util.ArrayList;

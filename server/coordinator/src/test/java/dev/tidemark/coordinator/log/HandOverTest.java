@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.log;
 
-import java.util.function.ToLongFunction;
-import dev.tidemark.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +9,7 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.RejoinGuard;
 import dev.tidemark.coordinator.group.SkipOrders;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Reach;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,7 +184,8 @@ class HandOverTest {
       await()
           .during(Duration.ofSeconds(5))
           .atMost(Duration.ofMillis(PATIENCE_MS))
-          .failFast("the heir has passed the group's term", () -> term.applyAsLong(heir) > before + 1)
+          .failFast(
+              "the heir has passed the group's term", () -> term.applyAsLong(heir) > before + 1)
           .until(() -> true);
     }
   }

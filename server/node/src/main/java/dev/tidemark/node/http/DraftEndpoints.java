@@ -126,7 +126,9 @@ record DraftEndpoints(HttpService service) {
 
   private CompletableFuture<Reply> rollBack(Request request) {
     String checkpoint = request.json(RollbackRequest.class).checkpoint();
-    return new KeyFences(service).beforeNotFound(request, saved(request, new Call.Rollback(request.collection(), checkpoint)))
+    return new KeyFences(service)
+        .beforeNotFound(
+            request, saved(request, new Call.Rollback(request.collection(), checkpoint)))
         .thenApply(saved -> Reply.json(new WriteResponse(saved.change())));
   }
 

@@ -232,15 +232,15 @@ final class Endpoints {
             .map(String::strip)
             .flatMap(Fences::ofCaller)
             .toList();
-    return new KeyFences(service).fence(request.collection(), keys)
-        .thenApply(Reply::json);
+    return new KeyFences(service).fence(request.collection(), keys).thenApply(Reply::json);
   }
 
   /** Within a cell any node takes a write as well as an entry does, so only cells name entries. */
   private CompletableFuture<Reply> saved(Request request, CompletableFuture<Long> change) {
     String collection = request.collection();
     CompletableFuture<Reply> reply =
-        new KeyFences(service).beforeNotFound(request, change)
+        new KeyFences(service)
+            .beforeNotFound(request, change)
             .thenApply(WriteResponse::new)
             .exceptionallyCompose(
                 failure ->

@@ -17,7 +17,8 @@ record KeyFences(HttpService service) {
     return service
         .call(new Call.Fence(name, keys))
         .exceptionallyCompose(
-            failure -> isNotFound(failure) ? completedFuture(new Call.Fenced()) : failedFuture(failure));
+            failure ->
+                isNotFound(failure) ? completedFuture(new Call.Fenced()) : failedFuture(failure));
   }
 
   /**
@@ -32,7 +33,8 @@ record KeyFences(HttpService service) {
     return change.exceptionallyCompose(
         failure ->
             isNotFound(failure)
-                ? fence(request.collection(), List.of(Fences.ofNotFound(key))).thenCompose(_ -> change)
+                ? fence(request.collection(), List.of(Fences.ofNotFound(key)))
+                    .thenCompose(_ -> change)
                 : change);
   }
 
