@@ -1,8 +1,9 @@
 package dev.tidemark.e2e;
 
-import dev.tidemark.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -26,9 +27,12 @@ class LostDisksTest {
       cluster.processes().forEach(LocalProcess::kill);
       cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
       cluster.processes().forEach(LocalProcess::start);
-      Eventually.holds(() -> http.get("/v1/cluster").ok());
+      Eventually.holds(
+          () -> assertThatCode(() -> http.get("/v1/cluster").ok()).doesNotThrowAnyException());
 
-      assertThat(http.post(SHOP + "/search", "{}").status()).as("the search's status").isNotEqualTo(404);
+      assertThat(http.post(SHOP + "/search", "{}").status())
+          .as("the search's status")
+          .isNotEqualTo(404);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.e2e;
 
-import dev.tidemark.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
@@ -67,7 +67,8 @@ class MovedCollectionTest {
   }
 
   private static Http.Reply rollBack(String name, String key) {
-    return send("POST", name + "/rollback", "{\"checkpoint\": \"good\"}", Headers.IDEMPOTENCY_KEY, key);
+    return send(
+        "POST", name + "/rollback", "{\"checkpoint\": \"good\"}", Headers.IDEMPOTENCY_KEY, key);
   }
 
   private static Cli cli(String coordinator, String store, String collection) {
@@ -149,7 +150,9 @@ class MovedCollectionTest {
     send("DELETE", "plain", "");
     cli("cell2-c1", "store/cell2", "plain").ok("restore", dir);
 
-    assertThat(send("POST", "plain/search", "{}").ok().get("total").asInt()).as("the moved rows").isOne();
+    assertThat(send("POST", "plain/search", "{}").ok().get("total").asInt())
+        .as("the moved rows")
+        .isOne();
   }
 
   @Test
