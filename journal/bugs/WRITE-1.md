@@ -8,6 +8,8 @@
 
 **Fix.** A job names its cut by length and checksum too, and a flush of the tail says how many entries it built. `FlushRules` refuses an output that was built from anything else. The log has the longer name from feature level 2 on.
 
+At first that gate was void, since `Submissions` logged the change of the call and not that of the gated record. 367849ef ignored such flushes, and a coordinator that went back to it could not start. A model that tested the fix found that.
+
 **Cost.** Until the upgrade is finalized, two cuts with the same ends are not built while both exist, so a rollback to either gets 503.
 
 **Tests.** `FlushInputsTest`, at both levels.

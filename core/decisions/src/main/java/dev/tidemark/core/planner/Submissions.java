@@ -94,7 +94,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
       saved = saved.countingAs(Written.by(call));
     }
     superseded.forEach(runtime.losses()::discard);
-    runtime.save(saved.with(carryOver.changing(runtime, call.change())));
+    runtime.save(saved.with(carryOver.changing(runtime, saved.change())));
     carryOver.saved(runtime, state, call, saved.sources());
     runtime.saved(call.change());
     if (!call.writes().isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import java.util.ArrayList;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,6 +71,20 @@ class FlushInputsTest {
     checkpoint("before", false);
     finish(nextCut());
     assertThat(rowsOf("after")).isEqualTo(3);
+  }
+
+  @Test
+  void atTheFirstLevelTheLogNamesACutAsTheReleaseBeforeDoes() {
+    leadAfter(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
+    checkpoint("before", true);
+    String file = rig.state("shop").cuts().findFirst().orElseThrow().content().rows().file();
+    var logged = new ArrayList<CatalogRecord>();
+    rig.onRecord = logged::add;
+    finish(nextCut());
+    assertThat(logged)
+        .filteredOn(CatalogRecord.Saved.class::isInstance)
+        .map(saved -> ((Change.Flush) ((CatalogRecord.Saved) saved).change()).cut())
+        .contains(file);
   }
 
   @ParameterizedTest

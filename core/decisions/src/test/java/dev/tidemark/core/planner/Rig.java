@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.CatalogRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -47,6 +48,7 @@ final class Rig implements Planner.Io {
   final Catalog log;
   final Map<String, FakeNode> nodes = new LinkedHashMap<>();
   final Planner planner;
+  Consumer<CatalogRecord> onRecord = _ -> {};
   final Deque<ToPeer.Work> jobs = new ArrayDeque<>();
   final Map<String, Deque<ToPeer.Work>> jobsApart = new HashMap<>();
   boolean logStalls;
@@ -280,6 +282,7 @@ final class Rig implements Planner.Io {
 
   @Override
   public void append(RecordBatch batch) {
+    batch.records().forEach(onRecord);
     appended.add(batch);
   }
 
