@@ -111,8 +111,10 @@ final class SimEngine {
     return Objects.requireNonNull(contents.get(content.rows()));
   }
 
-  private List<Row> rows(Piece piece) {
-    return piece.isCut() ? SimLines.kept(TailCut.entries(piece.segment())) : rows(piece.content());
+  private List<Row> rows(Piece piece, boolean keepsDeletes) {
+    return piece.isCut()
+        ? SimLines.kept(TailCut.entries(piece.segment()), keepsDeletes)
+        : rows(piece.content());
   }
 
   Change.Flush flush(BuildRules rules, Job.Flush job) {
@@ -174,10 +176,14 @@ final class SimEngine {
   }
 
   Collection<IdWrites> byId(int shards, List<Piece> pieces) {
+    return byId(shards, pieces, false);
+  }
+
+  private Collection<IdWrites> byId(int shards, List<Piece> pieces, boolean keepsDeletes) {
     var byId = new HashMap<Integer, IdWrites>();
     for (Piece piece : pieces) {
       checkIndexes(piece);
-      for (Row stored : rows(piece)) {
+      for (Row stored : rows(piece, keepsDeletes)) {
         if (piece.shards().contains(stored.shard(shards))) {
           Row row =
               stored.seal() == 0 ? stored.as(stored.mark(), piece.segment().change()) : stored;
@@ -259,7 +265,7 @@ final class SimEngine {
     byId(ofContext.shards(), carry.context())
         .forEach(writes -> context.put(writes.last().id(), writes));
     var rows = new ArrayList<Row>();
-    for (IdWrites writes : byId(job.source().shards(), job.inputs())) {
+    for (IdWrites writes : byId(job.source().shards(), job.inputs(), job.rules().keepsDeletes())) {
       IdWrites other = context.getOrDefault(writes.last().id(), new IdWrites());
       Row outcome = writes.outcome();
       if (!tombstones) {

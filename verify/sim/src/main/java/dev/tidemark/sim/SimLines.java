@@ -76,6 +76,11 @@ final class SimLines {
 
   /** What a segment keeps of some entries. It follows the built-in engine's {@code TailRows}. */
   static List<Row> kept(List<TailEntry> entries) {
+    return kept(entries, false);
+  }
+
+  /** The same, for a job that reads a cut and may need each delete, as {@code TailRows} has it. */
+  static List<Row> kept(List<TailEntry> entries, boolean keepsDeletes) {
     var byId = new TreeMap<Integer, List<Row>>();
     var stretches = new HashMap<Long, Long>();
     for (TailEntry entry : entries) {
@@ -84,6 +89,7 @@ final class SimLines {
         List<Row> history = byId.computeIfAbsent(row.id(), _ -> new ArrayList<>());
         while (row.mark() == Row.Mark.PLAIN
             && !history.isEmpty()
+            && !(keepsDeletes && history.getLast().delete())
             && history.getLast().revision() == 0
             && Objects.equals(stretches.get(history.getLast().seal()), entry.stretch())) {
           history.removeLast();

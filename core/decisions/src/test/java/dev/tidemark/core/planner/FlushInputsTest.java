@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.ArrayList;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntry;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.CatalogRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.planner.state.Adviser;
