@@ -17,6 +17,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.metrics.Metrics;
@@ -68,7 +69,7 @@ final class BatchHeaders {
           reply.data().responses().stream().flatMap(it -> it.partitions().stream()).toList()) {
         Errors error = Errors.forCode(data.errorCode());
         if (error == Errors.OFFSET_OUT_OF_RANGE) {
-          throw new OffsetOutOfRangeException(Map.of(partition, offset));
+          throw outOfRange(partition, offset);
         }
         error.maybeThrow();
         var batches = FetchResponse.recordsOrFail(data).batchIterator();
@@ -81,6 +82,16 @@ final class BatchHeaders {
       leaders.clear();
       throw e;
     }
+  }
+
+  /**
+   * A broker that has stopped leading still answers fetches, from a copy that may lag. Its word
+   * alone would stop the feeder though nothing is lost, so the leader's offsets decide.
+   */
+  private RuntimeException outOfRange(TopicPartition partition, long offset) {
+    return topic.startOf(partition) <= offset && offset < topic.endOf(partition)
+        ? new NotLeaderOrFollowerException(partition + " has a new leader")
+        : new OffsetOutOfRangeException(Map.of(partition, offset));
   }
 
   /** A broker sends one whole batch, and no more, if that is over the limit of one byte. */
