@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import dev.tidemark.model.CollectionSpec;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * A break in a catalog's history: a restore, a forgotten cell, or a group of coordinators that was
@@ -60,11 +61,18 @@ public final class Breaks {
    * epoch to their base.
    */
   public static long lastLoss(Catalog catalog, CollectionSpec spec) {
+    return basesSince(spec).filter(base -> base <= catalog.uploadEpoch()).max().orElse(0);
+  }
+
+  /** The base of the first break or skip that a collection or draft has been through, or 0. */
+  static long first(CollectionSpec spec) {
+    return basesSince(spec).min().orElse(0);
+  }
+
+  private static LongStream basesSince(CollectionSpec spec) {
     return spec.lost().stream()
         .mapToLong(CollectionSpec.Gap::through)
-        .filter(base -> spec.id() < base && base <= catalog.uploadEpoch() && base >= LOWEST_BASE)
-        .max()
-        .orElse(0);
+        .filter(base -> spec.id() < base && base >= LOWEST_BASE);
   }
 
   /** The id that the next collection gets, as {@link #inherited} has it. */

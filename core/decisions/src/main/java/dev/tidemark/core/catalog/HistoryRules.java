@@ -62,8 +62,10 @@ public final class HistoryRules {
     long loss = Breaks.lastLoss(catalog, draft.spec());
     String why =
         "the draft began before a restore or forced start, which may have lost some of its writes";
-    if (loss > 0 && Objects.requireNonNull(draft.draft()).lastOwn() > loss) {
-      throw conflict(why + ", and has been written since; make the draft again");
+    // Any of its breaks may have taken a batch, even a restart whose older disks were noticed only
+    // later. A draft that was written between two of them would otherwise pass with that hole.
+    if (loss > 0 && Objects.requireNonNull(draft.draft()).lastOwn() > Breaks.first(draft.spec())) {
+      throw conflict(why + ", and has been written since that or an earlier restore or restart; make the draft again");
     }
     if (loss > 0 && expected == null) {
       throw conflict(why + "; check it and give its saved as expect_saved, or make it again");

@@ -192,6 +192,39 @@ class BegunBeforeABreakTest {
         .hasMessageContaining("expect_saved");
   }
 
+  /** A group takes writes for a moment before it notices its older disks, and forces a break. */
+  @ParameterizedTest
+  @EnumSource
+  void aLaterBreakDoesNotHideThatADraftWasFilledOnBothSides(Break first) {
+    loseABatchOfADraft(first, false);
+    rig.write(DRAFT, 1_000);
+    long last = rig.status(DRAFT).saved();
+    CatalogImage withHole = rig.log.image();
+    for (Break second : List.of(Break.BACKUP, Break.ARCHIVE, Break.FORCED)) {
+      goBack(second, withHole, NOW_MS + 1_000);
+      assertConflict(publish(last), "written since");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCheckedDraftThatNobodyHasWrittenOutlivesTwoBreaks(Break first) {
+    loseABatchOfADraft(first, true);
+    rig.write("shop", 1_000);
+    goBack(Break.FORCED, rig.log.image(), NOW_MS + 1_000);
+    assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
+  }
+
+  @Test
+  @KnownBug(id = "RESTORE-20", fails = "the publish of a draft with a hole")
+  void aDraftWithAHoleIsNotPublishedBeforeTheOlderDisksAreNoticed() {
+    loseABatchOfADraft(Break.OLD_DISKS, true);
+    rig.write(DRAFT, 1_000);
+    assertThat(catchThrowable(() -> await(publish(rig.status(DRAFT).saved()))))
+        .as("the publish of a draft with a hole")
+        .isNotNull();
+  }
+
   private long loseABatchOfADraft(Break kind, boolean copy) {
     beginDraft(copy);
     CatalogImage kept = rig.log.image();
@@ -207,14 +240,19 @@ class BegunBeforeABreakTest {
   }
 
   private void goBack(Break kind, CatalogImage to) {
+    goBack(kind, to, NOW_MS);
+  }
+
+  private void goBack(Break kind, CatalogImage to, long nowMs) {
+    long base = Restore.base(nowMs);
     lead(
         switch (kind) {
-          case BACKUP -> new Catalog(Restore.into(CatalogImage.EMPTY, to, BASE));
-          case ARCHIVE -> InPlaceRestore.into(CatalogImage.EMPTY, to, BASE);
-          case FORCED -> Breaks.forced(to, BASE);
+          case BACKUP -> new Catalog(Restore.into(CatalogImage.EMPTY, to, base));
+          case ARCHIVE -> InPlaceRestore.into(CatalogImage.EMPTY, to, base);
+          case FORCED -> Breaks.forced(to, base);
           case OLD_DISKS -> {
             var catalog = new Catalog(to);
-            catalog.apply(Breaks.skip(to, NOW_MS));
+            catalog.apply(Breaks.skip(to, nowMs));
             yield catalog;
           }
         });
