@@ -445,6 +445,26 @@ class BackupTest {
     assertThat(take(shop).catalog().position()).isEqualTo(shop.catalog.position());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReturnToLongerDisksMayNotReplaceTheBackupOfOthers(boolean forced) throws IOException {
+    CatalogImage oldDisk = shop.image();
+    for (int write = 0; write < 5; write++) {
+      shop.seal("quiet");
+    }
+    CatalogImage rightDisk = shop.image();
+    if (forced) {
+      shop.catalog = Breaks.forced(oldDisk, Restore.base(NOON));
+    } else {
+      restartOn(oldDisk);
+    }
+    shop.seal("busy");
+    assertThat(take(shop).catalog().position()).isLessThan(rightDisk.position());
+
+    restartOn(rightDisk);
+    assertThatThrownBy(() -> take(shop)).hasMessageContaining("would erase");
+  }
+
   @Test
   void aStrangerAtTheCoordinatorsAddressIsNotBackedUpThoughItNeedsNoFile() throws IOException {
     for (Shop stranger : List.of(new Shop(shop.store), cluster("strangers-store"))) {

@@ -140,12 +140,19 @@ public record Provenance(
     return forks.isEmpty() ? 0 : forks.getLast().base();
   }
 
+  private boolean hasBreaksOf(Provenance earlier) {
+    return forks.containsAll(earlier.forks)
+        && (earlier.restarts.isEmpty() || restarts.contains(earlier.restarts.getLast()));
+  }
+
   /**
    * Whether {@code later} is known to have all that {@code earlier} had. Both are images of one
-   * cluster.
+   * cluster. Positions compare only within one history: a group that returns to other disks may have
+   * a longer log with none of the backup's last writes ({@code BackupTest}).
    */
   public static boolean continues(CatalogImage later, CatalogImage earlier) {
-    return later.position() >= earlier.position()
+    return later.provenance().hasBreaksOf(earlier.provenance())
+        && later.position() >= earlier.position()
         && later.provenance().knowsRestartsSince(earlier.floor())
         && !later.provenance().hasLost(earlier.position(), earlier.floor())
         && later.provenance().forks().stream()
