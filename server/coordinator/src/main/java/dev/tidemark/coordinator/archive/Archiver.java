@@ -206,7 +206,11 @@ public final class Archiver implements KeptStates {
       long archived = own.end(store).position();
       var _ = host.confirmLead(); // A node may have shown a loss meanwhile, and caused a break.
       Provenance now = host.committed().provenance();
-      if (head.unbrokenSince() == now.unbrokenSince()) {
+      if (head.unbrokenSince() > now.unbrokenSince()) {
+        // Disks that lack the archive's fork lack all that followed it, however long their log is.
+        // Without a break, workers would take the store for a copy and refuse writes (ArchiveTest).
+        host.foundOldDisks();
+      } else if (head.unbrokenSince() == now.unbrokenSince()) {
         if (now.hasLost(archived, head.floor())) {
           host.foundOldDisks();
         } else if (now.knowsRestartsSince(head.floor())) {

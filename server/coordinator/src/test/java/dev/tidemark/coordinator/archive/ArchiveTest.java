@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.wire.ArchiveEnd;
@@ -83,6 +85,40 @@ class ArchiveTest {
     group.startOn(group.catalog);
     writeFor(2);
     assertThat(group.timesFoundOld).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itTellsAGroupWhoseDisksLackAFork(boolean longer) throws IOException {
+    writeFor(2);
+    CatalogImage oldDisks = group.catalog.image();
+    writeFor(20);
+    CatalogImage longerDisks = group.catalog.image();
+    group.startOn(Breaks.forced(oldDisks, Restore.base(group.nowMs)));
+    writeFor(2);
+    assertThat(group.timesFoundOld).isZero();
+
+    group.startOn(new Catalog(longer ? longerDisks : oldDisks));
+    writeFor(2);
+    assertThat(group.timesFoundOld).isOne();
+  }
+
+  @Test
+  @KnownBug(id = "RESTORE-22", fails = "starts that were found to lack changes")
+  void itTellsAGroupThatReturnsToLongerDisksThatItNeverSaw() throws IOException {
+    writeFor(2);
+    CatalogImage archived = group.catalog.image();
+    for (int write = 0; write < 20; write++) {
+      group.append("shop");
+    }
+    CatalogImage longerDisks = group.catalog.image();
+    group.startOn(new Catalog(archived));
+    writeFor(2);
+    assertThat(group.timesFoundOld).isZero();
+
+    group.startOn(new Catalog(longerDisks));
+    writeFor(2);
+    assertThat(group.timesFoundOld).as("starts that were found to lack changes").isOne();
   }
 
   @Test
