@@ -65,7 +65,9 @@ public final class HistoryRules {
     // Any of its breaks may have taken a batch, even a restart whose older disks were noticed only
     // later. A draft that was written between two of them would otherwise pass with that hole.
     if (loss > 0 && Objects.requireNonNull(draft.draft()).lastOwn() > Breaks.first(draft.spec())) {
-      throw conflict(why + ", and has been written since that or an earlier restore or restart; make the draft again");
+      throw conflict(
+          why
+              + ", and has been written since that or an earlier restore or restart; make the draft again");
     }
     if (loss > 0 && expected == null) {
       throw conflict(why + "; check it and give its saved as expect_saved, or make it again");

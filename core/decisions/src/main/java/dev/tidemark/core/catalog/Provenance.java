@@ -147,8 +147,8 @@ public record Provenance(
 
   /**
    * Whether {@code later} is known to have all that {@code earlier} had. Both are images of one
-   * cluster. Positions compare only within one history: a group that returns to other disks may have
-   * a longer log with none of the backup's last writes ({@code BackupTest}).
+   * cluster. Positions compare only within one history: a group that returns to other disks may
+   * have a longer log with none of the backup's last writes ({@code BackupTest}).
    */
   public static boolean continues(CatalogImage later, CatalogImage earlier) {
     return later.provenance().hasBreaksOf(earlier.provenance())

@@ -527,6 +527,6 @@ public final class ReplicatedLog implements Closeable {
     timing.cancel(false);
     loops.forEach(Thread::interrupt);
     blocking.close();
-    server.close();
+    BoundedClose.close(server, BoundedClose.LIMIT);
   }
 }
