@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
@@ -177,6 +178,46 @@ class HeapSharesTest {
 
     steer(new Call.Rollback("shop", "good"));
     assertThat(refusals).isNotEmpty().allMatch(each -> each.code() == ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void aDraftWhoseLinesWouldNotFitOneJobIsRefusedItsPublish() {
+    long heap = 8L << 30;
+    rig = start(new Catalog(), new PlannerSettings(30_000, 60_000, 512 * Rig.MB, PlannerSettings.checkpointsIn(heap)));
+    var worker = new FakeWorker(rig);
+    rig.call(new Call.Create(sleeper("shop"), 0));
+
+    for (int outage = 0; outage < 3; outage++) {
+      IntStream.range(0, 360).forEach(_ -> append("shop", 128_000));
+      if (outage == 0) {
+        draft("shop", "next");
+      }
+      flush(worker, 20_000);
+      assertThat(rig.state("shop/next").sinceFork().orElseThrow().missed() != null)
+          .isEqualTo(outage == 2);
+    }
+
+    assertThat(
+            rig.state("shop/next").sinceFork().orElseThrow().pieces()
+                .mapToLong(piece -> piece.content().loggedBytes())
+                .sum())
+        .isLessThan(128 * Rig.MB);
+  }
+
+  @Test
+  @KnownBug(id = "HEAP-4", fails = "none of 100 was refused")
+  void synonymsNeedRoomOnTheirNodes() {
+    rig = new Rig();
+    rig.addNodes(1, 4 * Rig.MB);
+
+    countUntil(
+        ErrorCode.NO_ROOM,
+        100,
+        number -> {
+          String name = "shop" + number;
+          rig.call(new Call.Create(sleeper(name).withResidency(null), 0));
+          rig.call(new Call.SetSynonyms(name, synonyms(name)));
+        });
   }
 
   private static Rig start(Catalog catalog, PlannerSettings settings) {

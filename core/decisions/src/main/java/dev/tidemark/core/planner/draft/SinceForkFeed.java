@@ -4,12 +4,16 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.LogRoom;
+import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.TailEntries;
+import dev.tidemark.model.TailEntry;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -22,6 +26,9 @@ import java.util.Set;
  * follows also catches up once a tick.
  */
 public final class SinceForkFeed {
+  /** A job that carries writes over has all these lines in one message, of 128 MiB at most. */
+  private static final long MAX_LINES_BYTES = 112 << 20;
+
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final CarryOver carryOver;
@@ -91,9 +98,22 @@ public final class SinceForkFeed {
   }
 
   void catchUp(CollectionRuntime draft) {
+    if (lags(draft) && linesOnceCaughtUp(draft) > MAX_LINES_BYTES) {
+      // That job could never be sent, so the publish would wait for ever (HeapSharesTest).
+      CarryOver.miss(draft, "the small writes that piled up while workers could not store them");
+    }
     if (lags(draft)) {
       note(draft, draft.state().sinceFork().orElseThrow().through(), false);
     }
+  }
+
+  private long linesOnceCaughtUp(CollectionRuntime draft) {
+    ChangesSinceFork sinceFork = draft.state().sinceFork().orElseThrow();
+    SavedRows start = sinceFork.start();
+    List<TailEntry> unnoted = carryOver.collectionOf(draft).tail().all().after(sinceFork.through());
+    return (start.hasCut() ? start.pieces().getLast().content().loggedBytes() : 0)
+        + sinceFork.loggedBytes()
+        + TailEntries.of(unnoted).heapBytes();
   }
 
   boolean lags(CollectionRuntime draft) {
