@@ -111,6 +111,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [When a copy indexes its tail](tail-on-a-copy.md): at once, in spare time, or when a search asks.
 - [Tails on full nodes](tails-on-full-nodes.md): why `prices` collapsed, and merging a tail into its segments.
 - [Tails after a burst](tails-after-a-burst.md): why a failover got writes refused for seconds, and which tails are flushed.
+- [Charging the catalog's heap](catalog-heap.md): the rooms for definitions, collections and copied tails.
 - [`prices` at full size](prices-at-full-size.md): what gives way first on 300 nodes.
 - [The cost of a small write](the-cost-of-a-small-write.md): where the CPU goes, shared wake-ups, and a missed target.
 - [Why `tidewell` was dearer and less fresh than in 0.5.0](tidewell-beside-0.5.0.md): guides, compilers and a second commit.

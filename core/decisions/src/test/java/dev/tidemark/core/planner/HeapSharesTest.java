@@ -183,7 +183,10 @@ class HeapSharesTest {
   @Test
   void aDraftWhoseLinesWouldNotFitOneJobIsRefusedItsPublish() {
     long heap = 8L << 30;
-    rig = start(new Catalog(), new PlannerSettings(30_000, 60_000, 512 * Rig.MB, PlannerSettings.checkpointsIn(heap)));
+    rig =
+        start(
+            new Catalog(),
+            new PlannerSettings(30_000, 60_000, 512 * Rig.MB, PlannerSettings.checkpointsIn(heap)));
     var worker = new FakeWorker(rig);
     rig.call(new Call.Create(sleeper("shop"), 0));
 
@@ -198,7 +201,10 @@ class HeapSharesTest {
     }
 
     assertThat(
-            rig.state("shop/next").sinceFork().orElseThrow().pieces()
+            rig.state("shop/next")
+                .sinceFork()
+                .orElseThrow()
+                .pieces()
                 .mapToLong(piece -> piece.content().loggedBytes())
                 .sum())
         .isLessThan(128 * Rig.MB);
