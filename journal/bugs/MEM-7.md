@@ -22,3 +22,5 @@ Those batches need 7% of a node, as the model cuts them by shard. Halved as by t
 **Cost.** A full node rewrites its small segments a few times more. On budgets over about 60 MB, full segments are too large to be taken.
 
 **The last five batches.** `evenWithSealsThatAreCutByShard` is the original workload of 90 batches. It has passed since small objects are [charged less](../tails-on-full-nodes.md#merging-flushes), which moves the point of refusal and does not remove it. Before that, a batch of 400 KB was refused for a minute with the cluster 88% full, because one node lacks 324 KB. That refusal cannot be called right: all 90 batches' rows are 75% of the memory, and even as it is cut, this batch would take the cluster only to about 94%. The built-in engine does not cut seals so, but a pipeline may. Counting the writers' headroom as room for a refused batch was tried, so that shards move for it sooner. One of the last five was still refused, at 89%.
+
+**What is still open.** The 91st batch of that workload is now refused for a minute, with the cluster 91% full. With halved seals it is the 92nd, also at 91%, because one node lacks 146 bytes. Such a batch takes about 2.4% of a node, so it should fit on nodes that are filled evenly. `MemoryTest.manyShardsOnSmallBudgetsFillThemEvenly` is expected to fail there. Any change of a charge moves the point of refusal, so a pass of that test alone does not close this bug.

@@ -11,3 +11,5 @@
 **Cost.** Each text of a small write is analysed once more, which was not timed. Until the upgrade is finalized, such dense writes need a worker and the store. Writes that an earlier release acknowledged past a budget need that much memory.
 
 **Tests.** `TailChargesTest` compares the planner's charge with what the real engine builds, for fourteen kinds of value under six analyzers. It allows each built object a fixed 3 KiB.
+
+**What is still open.** Entries that cannot be served become a seal, which is not weighed again: its writes are acknowledged, so a refusal would serve them no sooner. If it outgrows their charge, it waits for memory. The only known way there is dense text that a release before 0.6.0 acknowledged. `UnweighedTest.evenOnANodeThatHadRoomOnlyForTheirCharge` is expected to fail, and `moreMemoryServesThem` shows the way out.

@@ -11,3 +11,5 @@
 **Cost.** A late search of a superseded base may have to build its tail again. The lines that such a base keeps are bounded by one tail, and are still not in the planner's ledger.
 
 **Tests.** `LocalTailTest`.
+
+**What is still open.** The planner gives a flushed tail's room to new writes while a pinned base still holds its lines. On a nearly full node those writes wait until the pin expires. `LocalTailTest.alsoIfTheOnlyRoomIsWhatTheFlushHasFreed` is expected to fail. It shows the node's side, and the wait of 6.2 s was not traced to it. What is left to try is to charge those lines until their base is released.

@@ -532,6 +532,18 @@ class MemoryTest extends Script {
     collection(SHOP, 256, 1, 0);
   }
 
+  /** A batch takes 2.4% of a node, so these would fit if the nodes were filled evenly. */
+  @Test
+  @Tag("slow")
+  @KnownBug(id = "MEM-7", fails = "the last three batches.*LOCKED_OUT: shop refused", race = true)
+  void manyShardsOnSmallBudgetsFillThemEvenly() {
+    spreadOverManyShards(true);
+    saveBatches(0, 90);
+    assertThatCode(() -> saveBatches(90, 93))
+        .as("the last three batches")
+        .doesNotThrowAnyException();
+  }
+
   private void saveBatches(int from, int to) {
     var writer = new PatientWriter(sim);
     for (int batch = from; batch < to; batch++) {

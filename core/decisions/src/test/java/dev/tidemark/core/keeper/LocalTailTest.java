@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Served;
@@ -164,12 +165,53 @@ class LocalTailTest {
     assertThat(holdsTheEntry()).isTrue();
   }
 
+  @Test
+  void aNewEntryIsServedIfThereIsRoomBesideAPinnedBase() {
+    assertThat(readableBesideAPinnedMegabyte(3 << 19)).isEqualTo(6);
+  }
+
+  @Test
+  @KnownBug(id = "ROOM-5", fails = "the readable length")
+  void alsoIfTheOnlyRoomIsWhatTheFlushHasFreed() {
+    assertThat(readableBesideAPinnedMegabyte(1 << 20)).as("the readable length").isEqualTo(6);
+  }
+
+  /** The planner counts {@code room} as free, since it charges no entry that has been flushed. */
+  private long readableBesideAPinnedMegabyte(long room) {
+    node.opened();
+    receiveEntry(2, 4, 1 << 20);
+    openAll();
+    assign(BASE, new Served(1, 4, 4, 4));
+    assign(Script.version(5, "a").with(TailSpan.at(4)), new Served(5, 5, 4, 4));
+    openAll();
+    long free = BUDGET - node.keeper.memory().residentBytes();
+    assertThat(node.keeper.tryCharge(free + (1 << 20) - room)).isTrue();
+
+    receiveEntry(4, 6, 1_000);
+    openAll();
+    return reportedReadable();
+  }
+
+  private void openAll() {
+    for (int turn = 0; turn < 4; turn++) {
+      while (!node.opening.isEmpty()) {
+        node.opened();
+      }
+      node.pass(Timing.LAG_MS);
+    }
+  }
+
   private long reportedReadable() {
     return node.sent(FromPeer.TailReport.class).getLast().tails().getLast().readable();
   }
 
   private void receiveEntryFour() {
-    var entry = new TailEntry(4, 0, 0, 0, List.of(new ShardLines(0, new byte[10], 1, 0, 0, 0)));
+    receiveEntry(2, 4, 10);
+  }
+
+  private void receiveEntry(long after, long change, int bytes) {
+    var entry =
+        new TailEntry(change, 0, 0, 0, List.of(new ShardLines(0, new byte[bytes], 1, 0, 0, 0)));
     node.receive(
         new ToPeer.Command(
             node.session,
@@ -178,7 +220,7 @@ class LocalTailTest {
             List.of(),
             List.of(),
             null,
-            List.of(new TailNews.Entries("shop", 2, 4, List.of(entry), false))));
+            List.of(new TailNews.Entries("shop", after, change, List.of(entry), false))));
   }
 
   private void assign(Version current, Served served) {

@@ -44,7 +44,7 @@ final class Script implements ViewKeeper.Io<String> {
   final ArrayDeque<StoredObject> probes = new ArrayDeque<>();
   final List<FromPeer> sent = new ArrayList<>();
   private final List<String> decisions = new ArrayList<>();
-  private final ArrayDeque<PinnedSnapshot<String>> opening = new ArrayDeque<>();
+  final ArrayDeque<PinnedSnapshot<String>> opening = new ArrayDeque<>();
   private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
   CollectionSpec spec = spec("shop", 1);
   Session session = Session.NONE;

@@ -3,11 +3,16 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Residency;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +43,26 @@ class StatusWaitsTest {
   }
 
   @Test
+  void anOrderedCompactionOfATailIsBlockedToo() {
+    rig.create("shop", 1, 1);
+    var lines = List.of(new ShardLines(0, new byte[100], 1, 0, 0, 0));
+    var write = new Call.Write("key", 1, rig.log.token());
+    long change = rig.call(Call.Append.of(rig.state("shop").spec(), write, lines)).change();
+    var served = new CatalogRecord.TailPromoted("shop", change, null);
+    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(served)));
+    var next = new Rig(rig.log);
+    next.addNodes(1, 100 * MB);
+    next.pass(10_000);
+    assertThat(statusOf(next).state()).isNotEqualTo(State.BLOCKED);
+
+    next.call(new Call.CompactAll("shop"));
+    next.pass(1_000);
+
+    assertThat(statusOf(next).state()).isEqualTo(State.BLOCKED);
+    assertThat(statusOf(next).blocked().cause()).isEqualTo(Wait.Cause.NO_WORKER);
+  }
+
+  @Test
   void aWakeHasNotWaitedWhileItsCollectionSlept() {
     var spec = new CollectionSpec("sleeper", 0, 1, 1, List.of(), Map.of());
     rig.call(new Call.Create(spec.withResidency(Residency.ON_DEMAND), 0));
@@ -50,5 +75,15 @@ class StatusWaitsTest {
         .filteredOn(wait -> wait.cause() == Wait.Cause.LOADING)
         .isNotEmpty()
         .allSatisfy(wait -> assertThat(wait.waitingMs()).isBetween(1L, 1_000L));
+    assertThat(rig.status("sleeper").waits())
+        .anyMatch(wait -> wait.cause() == Wait.Cause.PIN)
+        .allMatch(wait -> wait.waitingMs() <= 1_000);
+  }
+
+  private static CollectionStatus statusOf(Rig rig) {
+    var replies = new ArrayList<CollectionStatus>();
+    rig.offer(new Call.Status("shop"), replies::add, _ -> {});
+    rig.pass(2_000);
+    return replies.getFirst();
   }
 }

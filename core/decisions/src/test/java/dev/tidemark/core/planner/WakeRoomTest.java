@@ -16,13 +16,14 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.NodeStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Nothing takes the room that a sleeper needs to wake. Nodes have 100 MB. */
 class WakeRoomTest {
-  private final Rig rig = new Rig();
+  private Rig rig = new Rig();
   private int writes;
 
   @Test
@@ -142,6 +143,28 @@ class WakeRoomTest {
     assertThat(node("n2").safeToStop()).isFalse();
     rig.pass(10_000);
     assertThat(node("n2").safeToStop()).isFalse();
+
+    rig.addNodes(1, 100 * MB);
+    rig.pass(2_000);
+    assertThat(node("n2").safeToStop()).isTrue();
+  }
+
+  @Test
+  void aDrainGoesOnWaitingUnderANewLeader() {
+    rig.addNodes(2, 100 * MB);
+    rig.call(new Call.Create(onDemand(60, 1), 0));
+    rig.write("sleeper", MB);
+    rig.write("sleeper", MB);
+    rig.call(new Call.Drain("n2", true));
+
+    rig = new Rig(rig.log);
+    rig.addNodes(2, 100 * MB);
+    new FakeWorker(rig).compactions(1); // Its heartbeat ends the roll call.
+    var answers = new ArrayList<NodeStatus>();
+    for (; rig.now < 5_000; rig.pass(1)) {
+      rig.offer(new Call.ListNodes(), all -> answers.add(all.nodes().getLast()), _ -> {});
+    }
+    assertThat(answers).isNotEmpty().noneMatch(NodeStatus::safeToStop);
 
     rig.addNodes(1, 100 * MB);
     rig.pass(2_000);

@@ -353,9 +353,17 @@ public final class WakeRoom {
 
   private List<Ledger> upOrSoonBack(CollectionSpec spec) {
     return planner.nodes().stream()
-        .filter(node -> (node.isLive() || counts(node)) && node.info().canServe(spec))
+        .filter(node -> (isUp(node) || counts(node)) && node.info().canServe(spec))
         .map(ledgers)
         .toList();
+  }
+
+  /**
+   * A new planner makes its first plan before it hears any node. A draining one then kept nothing,
+   * and was called safe to stop until the next plan ({@code WakeRoomTest}).
+   */
+  private boolean isUp(NodeState node) {
+    return WriteAdmission.counts(node);
   }
 
   private boolean counts(NodeState node) {

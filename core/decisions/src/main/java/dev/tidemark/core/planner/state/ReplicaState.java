@@ -53,6 +53,7 @@ public final class ReplicaState {
   ReplicaState(ReplicaSet collection, NodeState node) {
     this.collection = collection;
     this.node = node;
+    activeSince = collection.now();
   }
 
   public ReplicaSet collection() {
@@ -102,7 +103,7 @@ public final class ReplicaState {
     }
   }
 
-  /** When its {@link #active} copies last changed. */
+  /** When its {@link #active} copies last changed, or else when it was made. */
   public long activeSince() {
     return activeSince;
   }

@@ -67,7 +67,7 @@ record BarrierWaits(CollectionRuntime runtime, Sessions sessions, Findings findi
           "entry %s has yet to acknowledge a whole route to version %d".formatted(id, current),
           "nothing",
           0,
-          sincePromotion());
+          Math.min(sincePromotion(), runtime.replicas().now() - entry.activeSince()));
     }
   }
 

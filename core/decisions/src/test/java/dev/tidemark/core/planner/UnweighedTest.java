@@ -1,0 +1,100 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Ways into the catalog that ask for no room. Each is tried with enough memory, and without. */
+class UnweighedTest {
+  private static final int LINE_BYTES = 60_000;
+
+  private final Rig rig = new Rig();
+
+  @Test
+  void aWholeRestoreThatFitsIsServed() {
+    assertThat(restoreOntoANodeOf(100 * MB)).isEqualTo("served");
+  }
+
+  @Test
+  @KnownBug(id = "ROOM-6", fails = "accepted and not served")
+  void oneThatDoesNotFitIsRefused() {
+    assertThat(restoreOntoANodeOf(30 * MB)).isEqualTo("refused");
+  }
+
+  private String restoreOntoANodeOf(long budget) {
+    rig.addNodes(1, 100 * MB);
+    rig.create("shop", 50, 1);
+    rig.write("shop", MB);
+    var fresh = new Rig();
+    fresh.addNodes(1, budget);
+    long base = Restore.base(1_800_000_000_000L);
+    if (Restore.obstacle(fresh.log.image(), rig.log.image(), base).isPresent()) {
+      return "refused";
+    }
+    var restored = new Rig(new Catalog(Restore.into(fresh.log.image(), rig.log.image(), base)));
+    restored.addNodes(1, budget);
+    restored.pass(60_000);
+    return restored.status("shop").blocked() == null ? "served" : "accepted and not served";
+  }
+
+  @Test
+  void smallWritesThatOutgrowTheirChargeAsASealAreServedIfThereIsRoom() {
+    sealEntriesAtThirtyTimesTheirLines(64 * MB);
+
+    assertThat(rig.state("shop").current().pieces()).isNotEmpty();
+    assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "ROOM-1", fails = "acknowledged writes that wait")
+  void evenOnANodeThatHadRoomOnlyForTheirCharge() {
+    sealEntriesAtThirtyTimesTheirLines(32 * MB);
+
+    assertThat(rig.state("shop").waiting()).as("acknowledged writes that wait").isEmpty();
+  }
+
+  @Test
+  void moreMemoryServesThem() {
+    sealEntriesAtThirtyTimesTheirLines(32 * MB);
+
+    rig.restart("n1", 64 * MB);
+    rig.pass(5_000);
+
+    assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
+  /** The lines state no excess, as before 0.6.0. Fake nodes serve no tail, so they become seals. */
+  private void sealEntriesAtThirtyTimesTheirLines(long budget) {
+    rig.addNodes(1, budget);
+    rig.create("shop", 1, 1);
+    var lines = List.of(new ShardLines(0, new byte[LINE_BYTES], 1, 0, 0, 0));
+    for (int each = 1; each <= 20; each++) {
+      var write = new Call.Write("write" + each, each, rig.log.token());
+      rig.call(Call.Append.of(rig.state("shop").spec(), write, lines));
+    }
+    var worker = new FakeWorker(rig);
+    for (int second = 0; second < 60; second++) {
+      for (Job.Flush job : worker.work(1_000, Job.Flush.class)) {
+        int rows = job.entries().size();
+        Content built = rig.content("shop", ShardSet.of(0), rows, 30L * LINE_BYTES * rows);
+        long first = job.entries().getFirst().change();
+        long last = job.entries().getLast().change();
+        rig.call(
+            rig.submit("shop", new Change.Flush(first, last, null, List.of(built), List.of())));
+      }
+      worker.finish();
+    }
+    assertThat(rig.state("shop").tail().entries()).isEmpty();
+  }
+}
