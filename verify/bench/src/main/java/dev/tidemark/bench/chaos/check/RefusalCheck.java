@@ -1,5 +1,7 @@
 package dev.tidemark.bench.chaos.check;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Event.Caller;
 import dev.tidemark.bench.chaos.history.Event.Operation;
@@ -16,16 +18,18 @@ final class RefusalCheck {
   private final Findings findings;
   private final List<Outage> outages;
 
-  /** Only a forced start may cost a draft. No restart or failover may. */
-  private final boolean forced;
+  private final List<Event.Fault> forces;
+
+  /** By collection, how many of its drafts a forced start has cost. */
+  private final Map<String, Integer> lostDrafts = new HashMap<>();
 
   RefusalCheck(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
     this.outages = history.all(Outage.class);
-    this.forced =
+    this.forces =
         history.all(Event.Fault.class).stream()
-            .anyMatch(fault -> fault.what().startsWith(Event.Fault.FORCED));
+            .filter(fault -> fault.what().startsWith(Event.Fault.FORCED)).toList();
   }
 
   void check() {
@@ -34,11 +38,22 @@ final class RefusalCheck {
         case Search search -> checkSearch(search);
         case Save save when !(save.altered() && save.exchange().status() == 409) ->
             checkKind("a save to " + save.collection(), save.exchange());
-        case Operation operation when !(forced && operation.exchange().refusedAsBeforeAForce()) ->
+        case Operation operation when !isCostOfAForce(operation) ->
             checkKind(operation.what(), operation.exchange());
         default -> {}
       }
     }
+  }
+
+  /**
+   * Each force may cost a collection the one draft that it had open, and only afterwards. No
+   * restart or failover may.
+   */
+  private boolean isCostOfAForce(Operation operation) {
+    Exchange exchange = operation.exchange();
+    return exchange.refusedAsBeforeAForce()
+        && lostDrafts.merge(operation.what().replaceFirst("/drafts/.*", ""), 1, Integer::sum)
+            <= forces.stream().filter(force -> force.timeUs() < exchange.doneUs()).count();
   }
 
   private void checkSearch(Search search) {

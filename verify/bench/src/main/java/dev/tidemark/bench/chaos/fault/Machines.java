@@ -149,9 +149,9 @@ final class Machines {
         if (front.isReady(emptied.url().toString())) {
           blank.set(false);
         } else if (asksForForce(emptied)) {
-          cluster.giveUpDisk(emptied);
           String what = Event.Fault.FORCED + emptied.id();
           recorder.record(new Event.Fault(recorder.nowUs(), what, false));
+          cluster.giveUpDisk(emptied);
         }
         Thread.sleep(OPERATOR_PACE);
       }
