@@ -223,4 +223,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [The figures of 0.2.0](figures-of-0.2.0.md) †: every table of that release.
 - [Measuring small writes with `prices`](measuring-prices.md): a generator on event loops, a judge of racing patches, and what 0.5.0 holds.
 
-The figures of 0.4.0, 0.5.0 and early builds of 0.6.0 are [kept together](figures-before-0.6.0.md).
+The figures of 0.4.0, 0.5.0 and early builds of 0.6.0 are [kept together](figures-before-0.6.0.md). So is [what the fixes after 367849ef cost](cost-of-the-fixes.md).

@@ -824,3 +824,20 @@ A model that wrote none of these read each difference. It ran the earlier forms 
 ## Restored for TEST-2
 
 `CopyHistoryTest` has 8 seeds again, where it had 6. The first 16 passed in one run. [TEST-2](bugs/TEST-2.md) and [TEST-3](bugs/TEST-3.md) list what is left.
+
+## The fixes after 367849ef
+
+Models that tested those fixes, and had not written them, read these changes.
+
+| change | verdict |
+| --- | --- |
+| The log's fault tests follow a snapshot that is replaced ([TEST-1](bugs/TEST-1.md)). | As strict. On a busy machine 2 of 240 seeds failed before, and none of 240 after. |
+| The search models group last, and round a cosine once. | As strict, or stricter. |
+| `QueryRouterTest` expects every lease to stay through a change of route. | As strict. It had asserted the cause of [LEASE-2](bugs/LEASE-2.md). |
+| `DirectoryGenerationTest` expects a full store to hold deletes back, and the tests that publish a restored draft pass `expect_saved`. | They follow [LOG-32](bugs/LOG-32.md) and [RESTORE-7](bugs/RESTORE-7.md). |
+| `FetcherTest`, `PartsOfObjectsTest` | Stricter, and as strict. |
+| `OwnEngineTest` lets the node drop a damaged file first. | It has the same checks, but a run may now miss the path through a restart. |
+| `TotalLinesTest` and `ExportsTest` follow [IMPORT-4](bugs/IMPORT-4.md). | **Looser:** four inputs had been replaced by easier ones. They are back. |
+| Chaos excused a draft's 409 anywhere in a run with a force. | **Too loose.** Each force now excuses one later refusal in a collection. Nobody else has read that mend. |
+
+Nor has anyone else read this one. Seed 730 of `simulate --tails` gave a wrong answer, since the simulated engine dropped a delete from a cut where the real one keeps it for a draft. It now follows `BuildRules.keepsDeletes` as the real one does. The checks are the same, and seeds 730 to 1,729 pass.

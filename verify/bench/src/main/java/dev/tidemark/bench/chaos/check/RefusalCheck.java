@@ -1,7 +1,5 @@
 package dev.tidemark.bench.chaos.check;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Event.Caller;
 import dev.tidemark.bench.chaos.history.Event.Operation;
@@ -10,7 +8,9 @@ import dev.tidemark.bench.chaos.history.Event.Save;
 import dev.tidemark.bench.chaos.history.Event.Search;
 import dev.tidemark.bench.chaos.history.Exchange;
 import dev.tidemark.bench.chaos.history.History;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Checks that each refusal was of a kind that is promised, at a time when one may be. */
 final class RefusalCheck {
@@ -29,7 +29,8 @@ final class RefusalCheck {
     this.outages = history.all(Outage.class);
     this.forces =
         history.all(Event.Fault.class).stream()
-            .filter(fault -> fault.what().startsWith(Event.Fault.FORCED)).toList();
+            .filter(fault -> fault.what().startsWith(Event.Fault.FORCED))
+            .toList();
   }
 
   void check() {

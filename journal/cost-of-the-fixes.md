@@ -1,0 +1,16 @@
+# What the fixes after 367849ef cost small writes and searches
+
+`tidemark bench prices --scale 0.25 --writes 2000 --warmup 35 --seconds 25` ran 367849ef and a3aba491 in turn, three times each, on an otherwise idle machine with 32 AMD EPYC cores. It has six nearly full nodes, 300 collections, uneven traffic, 750 searches a second and new data in each run. Every write was saved, and no answer was wrong.
+
+| ms, in each run | 367849ef | a3aba491 |
+| --- | --- | --- |
+| save, median | 5.6, 5.9, 6.1 | 5.3, 5.4, 5.2 |
+| save, p99 | 19.6, 17.4, 19.2 | 15.4, 18.2, 17.3 |
+| freshness, p99 | 36.1, 33.5, 37.1 | 30.8, 34.3, 32.6 |
+| freshness, slowest | 60, 51, 53 | 60, 57, 81 |
+| search, median | 3.0, 3.0, 3.1 | 2.7, 2.7, 2.6 |
+| search, p99 | 15.0, 13.6, 15.0 | 12.6, 13.3, 12.0 |
+
+The later commit is no slower but for its slowest calls. It also has the speed work of f67d86e3, which can hide a cost of the fixes. They were not timed apart.
+
+This workload has no import, delete by filter, phrase, restore or own engine. Their fixes do cost more, as each file in [`bugs`](bugs) says, and were not timed in this way.
