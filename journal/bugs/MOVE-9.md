@@ -8,6 +8,8 @@
 
 **Fix.** The node fences such a write or rollback before it answers 404. A collection that is restored refuses that key for ten minutes. One that is created does not: to create it and send the write again is common, and looks just like the late attempt ([CALL-9](CALL-9.md)).
 
-**Cost.** Each such 404 takes a log entry, and needs the first cell. A writer that goes on repeating a key through a move gets 409, and must take another. So does one whose new collection has been through a restart of its coordinators since the 404.
+**Cost.** Each such 404 takes a log entry, and needs the first cell. A writer that goes on repeating a key through a move gets 409, and must take another. So does one whose new collection has been through a whole restore or a forced start since the 404.
 
-**Tests.** `RestoredFencesTest` and `MovedCollectionTest.aMovedCollectionHasItsRowsKeysAndFences`.
+**The first fix broke plain use.** A model that tested it before its release found that, once the coordinators had ever restarted, the write after a 404 and a create got 409. The fix had taken any gap in a collection's numbers for a restore, but a restart leaves one too, and every later collection inherits it. Its tests had only a catalog that never restarted. Now a restore shows by its used lease, or by the upload epoch that it moved. The node had also fenced a rollback that lacked only its checkpoint, and no longer does.
+
+**Tests.** `RestoredFencesTest`, and in `MovedCollectionTest`, `aMovedCollectionHasItsRowsKeysAndFences` and `aRollbackThatFoundNoCheckpointCanBeSentAgainOnceThatIsSet`.

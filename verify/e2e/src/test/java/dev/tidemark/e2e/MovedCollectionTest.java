@@ -156,6 +156,17 @@ class MovedCollectionTest {
   }
 
   @Test
+  void aRollbackThatFoundNoCheckpointCanBeSentAgainOnceThatIsSet() {
+    create("undone", "first").ok();
+    cli("c1", "store", "undone").ok("backup", dir, "--drop");
+    cli("cell2-c1", "store/cell2", "undone").ok("restore", dir);
+
+    assertThat(rollBack("undone", "back").status()).isEqualTo(404);
+    send("PUT", "undone/checkpoints/good", "{}").ok();
+    rollBack("undone", "back").ok();
+  }
+
+  @Test
   void aMovedCollectionHasItsRowsKeysAndFences() {
     create("shop", "first").ok();
     JsonNode saved = write("shop", "saved", ROW).ok();

@@ -1,6 +1,8 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.TidemarkException;
 import java.util.List;
 
 /**
@@ -10,6 +12,17 @@ import java.util.List;
  */
 public record Checkpoint(String name, SavedRows rows, long expiresAt) {
   public static final long NEVER = 0;
+
+  private static final String MISSING = " has no checkpoint ";
+
+  public static TidemarkException missing(String collection, String name) {
+    return new TidemarkException(ErrorCode.NOT_FOUND, collection + MISSING + name);
+  }
+
+  /** A missing collection has the same code, so only the words tell the two apart. */
+  public static boolean isMissing(TidemarkException refusal) {
+    return refusal.code() == ErrorCode.NOT_FOUND && refusal.getMessage().contains(MISSING);
+  }
 
   public boolean expires() {
     return expiresAt != NEVER;

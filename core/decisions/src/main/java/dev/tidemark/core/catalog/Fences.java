@@ -106,9 +106,12 @@ public final class Fences {
     return catalog.revisions().of(ANY) > 0 || catalog.provenance().restoredFrom() != null;
   }
 
-  /** Whoever creates a collection after a 404 must be able to send the same write again. */
+  /**
+   * Whoever creates a collection after a 404 must be able to send the same write again. A gap in
+   * its numbers shows no restore, since restarts leave those too ({@code RestoredFencesTest}).
+   */
   private static boolean hasComeBack(Catalog catalog, String collection) {
-    return catalog.collection(collection).filter(it -> it.spec().history() != 0).isPresent();
+    return catalog.collection(collection).filter(it -> RestoreLease.of(catalog, it.spec().id()) == RestoreLease.USED || Breaks.lastLoss(catalog, it.spec()) > 0).isPresent();
   }
 
   /** The first revision that the fences of a key and of the token's request let pass. */

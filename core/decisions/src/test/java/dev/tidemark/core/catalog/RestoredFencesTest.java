@@ -18,13 +18,8 @@ class RestoredFencesTest {
   void aWholeRestoreKeepsTheFencesOfItsBackup() {
     create();
     fence(Fences.ofCaller("k").toList());
-    CatalogImage image = catalog.image();
-    CatalogImage backup =
-        image
-            .cut(image.collections(), image.receipts())
-            .with(Provenance.ofRestore(new Provenance.BackupId(7, 1, 0)));
 
-    var restored = new Catalog(Restore.into(CatalogImage.EMPTY, backup, BASE));
+    Catalog restored = wholeRestore();
 
     assertThat(stops(restored, "k")).isTrue();
     assertThat(stops(restored, "other")).isFalse();
@@ -32,15 +27,12 @@ class RestoredFencesTest {
 
   @Test
   void aKeyThatFoundNoCollectionIsRefusedByOneThatIsRestored() {
-    create();
-    SavedCollection saved = SavedCollection.of(catalog.image(), "shop").orElseThrow();
-    catalog.replay(new CatalogRecord.Dropped("shop"));
-    fence(List.of(Fences.ofNotFound("k")));
-
-    catalog.replay(saved.as("shop", 2, file -> file).into(catalog, BASE));
-
+    restoreAfterNotFound("k");
     assertThat(stops(catalog, "k")).isTrue();
     assertThat(stops(catalog, "other")).isFalse();
+
+    restart(BASE + 1000);
+    assertThat(stops(catalog, "k")).isTrue();
   }
 
   @Test
@@ -50,9 +42,44 @@ class RestoredFencesTest {
     assertThat(stops(catalog, "k")).isFalse();
   }
 
+  @Test
+  void restartsMakeNoRestoreOfACreate() {
+    restart(BASE);
+    fence(List.of(Fences.ofNotFound("k")));
+    create();
+    assertThat(stops(catalog, "k")).isFalse();
+
+    restart(BASE + 1000);
+    assertThat(stops(catalog, "k")).isFalse();
+  }
+
+  @Test
+  void aWholeRestoreThatFollowsTheCollectionsStillRefusesTheKey() {
+    restoreAfterNotFound("k");
+    assertThat(stops(wholeRestore(), "k")).isTrue();
+  }
+
+  private void restoreAfterNotFound(String key) {
+    create();
+    SavedCollection saved = SavedCollection.of(catalog.image(), "shop").orElseThrow();
+    catalog.replay(new CatalogRecord.Dropped("shop"));
+    fence(List.of(Fences.ofNotFound(key)));
+    catalog.replay(saved.as("shop", 2, file -> file).into(catalog, BASE));
+  }
+
+  private Catalog wholeRestore() {
+    CatalogImage image = catalog.image();
+    CatalogImage backup = image.cut(image.collections(), image.receipts()).with(Provenance.ofRestore(new Provenance.BackupId(7, 1, 0)));
+    return new Catalog(Restore.into(CatalogImage.EMPTY, backup, BASE + 1000));
+  }
+
+  private void restart(long base) {
+    catalog.replay(new CatalogRecord.NumbersSkipped(base));
+  }
+
   private void create() {
-    catalog.replay(
-        new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+    var spec = new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of());
+    catalog.replay(new CatalogRecord.Created(Breaks.inherited(catalog, spec)));
   }
 
   private void fence(List<String> keys) {

@@ -3,6 +3,7 @@ package dev.tidemark.node.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tidemark.core.catalog.Checkpoint;
 import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
@@ -32,7 +33,7 @@ record KeyFences(HttpService service) {
     }
     return change.exceptionallyCompose(
         failure ->
-            isNotFound(failure)
+            isNotFound(failure) && !Checkpoint.isMissing(Failures.refusal(failure))
                 ? fence(request.collection(), List.of(Fences.ofNotFound(key)))
                     .thenCompose(_ -> change)
                 : change);

@@ -300,7 +300,6 @@ public final class Checkpoints {
         .checkpoint(name)
         .orElseThrow(
             () ->
-                new TidemarkException(
-                    ErrorCode.NOT_FOUND, state.spec().name() + " has no checkpoint " + name));
+                Checkpoint.missing(state.spec().name(), name));
   }
 }
