@@ -10,4 +10,6 @@
 
 **Cost.** A record with a wrong field or type holds its collection if it is in such a backlog, though it may never have been saved. The log says how to skip it.
 
-**Test.** In `KafkaFaultsTest`, `itAlsoHoldsOneThatWasSavedAndRolledBackWhileItWasDown` and `aRollbackBeforeItsLastWriteMakesItHoldNoBadRecord`. [FEED-16](FEED-16.md) is what is left.
+**The first fix broke plain use.** A model that tested it found that one bad record held a collection after a clean restart of the coordinators: 0 of 20 later records were saved. The fix had taken every gap in the collection's numbers for a restore. Now a gap counts only if it lost a change that the feeder had heard of, moved the upload epoch, or came with a new id, which the bookmark keeps. The epoch alone would miss the restore of one collection.
+
+**Test.** `SourceWriterTest`, and in `KafkaFaultsTest`, `itAlsoHoldsOneThatWasSavedAndRolledBackWhileItWasDown` and `aRollbackBeforeItsLastWriteMakesItHoldNoBadRecord`. [FEED-16](FEED-16.md) is what is left.

@@ -2,7 +2,7 @@
 
 **Found by** a model that fixed [FEED-13](FEED-13.md).
 
-**How it showed.** A record was saved, and a rollback removed it and its field. A feeder without bookmarks logged it as bad and skipped it, so it did not come back with the field. By the code, so does one whose bookmarks lack that key in that partition, and a second feeder that lags behind the first with no restart or failed call.
+**How it showed.** A record was saved, and a rollback removed it and its field. A feeder without bookmarks logged it as bad and skipped it, so it did not come back with the field. By the code, so does one whose bookmarks lack that key in that partition, and a second feeder that lags behind the first with no restart or failed call. So does one whose coordinators were started on older copies of their disks, if those lack only changes that it never heard of: that looks like a clean restart.
 
 **Cause.** A collection does not say how far a source had come before a rollback. The feeder can only infer that from what it has seen.
 

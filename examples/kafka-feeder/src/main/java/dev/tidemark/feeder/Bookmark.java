@@ -28,7 +28,18 @@ record Bookmark(
             tracks.put(
                 name,
                 new Track.Stored(
-                    first, false, at, at, next, 0, 0, Track.NO_CHANGE, false, Map.of(), Map.of()));
+                    first,
+                    false,
+                    at,
+                    at,
+                    next,
+                    0,
+                    0,
+                    0,
+                    Track.NO_CHANGE,
+                    false,
+                    Map.of(),
+                    Map.of()));
           });
       tracks.keySet().removeIf(name -> !Chunk.isCollection(name));
       return new Bookmark(FORMAT, offset, null, tracks);

@@ -143,7 +143,8 @@ final class CollectionFeed {
 
   Ask ask() {
     long heard = tracks.stream().mapToLong(Track::change).max().orElse(Track.NO_CHANGE);
-    return new Ask(name, wasAway ? heard : Track.NO_CHANGE);
+    long id = tracks.stream().mapToLong(Track::id).max().orElse(0);
+    return new Ask(name, id, wasAway ? heard : Track.NO_CHANGE);
   }
 
   /**
@@ -194,7 +195,7 @@ final class CollectionFeed {
       rest(unexplained.why());
     } else {
       for (Track track : tracks) {
-        track.foundAt(saved.applyAsLong(track), found.change());
+        track.foundAt(saved.applyAsLong(track), found.id(), found.change());
       }
       state = State.SURE;
       justAsked = true;

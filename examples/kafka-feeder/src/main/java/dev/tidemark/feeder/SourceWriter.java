@@ -2,6 +2,7 @@ package dev.tidemark.feeder;
 
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
@@ -23,16 +24,18 @@ final class SourceWriter {
   /**
    * Asks for a collection's positions.
    *
+   * @param id the id that it was last found with, or 0
    * @param since unless it is {@link Track#NO_CHANGE}, also asks whether the rows were replaced
    *     after this change
    */
-  record Ask(String collection, long since) implements Call {}
+  record Ask(String collection, long id, long since) implements Call {}
 
   record Write(Track track, long after, List<Entry> entries) implements Call {}
 
   sealed interface Outcome {}
 
-  record Found(Map<String, Long> positions, long change, boolean wasReplaced) implements Outcome {}
+  record Found(Map<String, Long> positions, long id, long change, boolean wasReplaced)
+      implements Outcome {}
 
   record Saved(Write write, long change) implements Outcome {}
 
@@ -73,15 +76,42 @@ final class SourceWriter {
   private Found find(Ask ask) {
     CollectionStatus status = tidemark.admin().status(ask.collection());
     boolean hasChanged = ask.since() != Track.NO_CHANGE && status.saved() != ask.since();
-    return new Found(status.sources(), status.saved(), hasChanged && wasReplaced(ask));
+    return new Found(
+        status.sources(),
+        status.id(),
+        status.saved(),
+        hasChanged && wasReplaced(ask, rulesOf(ask.collection())));
   }
 
-  /** By a rollback, a publish or a restore. */
-  private boolean wasReplaced(Ask ask) {
+  /**
+   * By a rollback, a publish or a restore. A clean restart also leaves a gap in the numbers, and
+   * would let any bad record hold its collection if it counted ({@code SourceWriterTest}).
+   */
+  static boolean wasReplaced(Ask ask, BuildRules rules) {
+    CollectionSpec spec = rules.spec();
+    return spec.edition() > ask.since()
+        || spec.lost().stream()
+            .anyMatch(
+                gap -> gap.through() > Math.max(ask.since(), spec.id()) && isLoss(gap, ask, rules));
+  }
+
+  /**
+   * A whole restore or a forced start moves the upload epoch past its gap. A collection that is
+   * restored alone gets a new id, and that restore's gap is the first above it.
+   */
+  private static boolean isLoss(CollectionSpec.Gap gap, Ask ask, BuildRules rules) {
+    CollectionSpec spec = rules.spec();
+    boolean isFirst =
+        spec.lost().stream()
+            .noneMatch(other -> spec.id() < other.through() && other.through() < gap.through());
+    return gap.after() < ask.since()
+        || gap.through() <= rules.uploadEpoch()
+        || (isFirst && spec.id() != ask.id());
+  }
+
+  private BuildRules rulesOf(String collection) {
     try {
-      CollectionSpec spec = tidemark.admin().buildRules(ask.collection()).spec();
-      return spec.edition() > ask.since()
-          || spec.lost().stream().anyMatch(gap -> gap.through() > ask.since());
+      return tidemark.admin().buildRules(collection);
     } catch (TidemarkException refusal) {
       throw refusal.code() == ErrorCode.FORBIDDEN
           ? new IllegalStateException("the token may not write", refusal)
@@ -118,7 +148,7 @@ final class SourceWriter {
       case CONFLICT -> new Conflict(why);
       case FORBIDDEN -> {
         // A token that sees the collection and may not write to it can write to none.
-        Outcome asked = make(new Ask(write.track().collection, Track.NO_CHANGE));
+        Outcome asked = make(new Ask(write.track().collection, 0, Track.NO_CHANGE));
         if (asked instanceof Found) {
           throw refusal;
         }

@@ -23,6 +23,7 @@ final class Track {
    * @param next at that position, it needs no record below this offset
    * @param highest the highest position that it is known to have had
    * @param doubted records below this offset may have been saved and rolled back unseen
+   * @param id the collection's id when it last gave its positions, or 0
    * @param change the collection's newest change that was heard of, or {@link #NO_CHANGE}
    * @param unconfirmed whether it was written since the collection last gave all its positions
    * @param gaps for some earlier positions, the offset of the record that was saved next
@@ -36,12 +37,14 @@ final class Track {
       long next,
       long highest,
       long doubted,
+      long id,
       long change,
       boolean unconfirmed,
       Map<Long, Long> gaps,
       Map<Long, Long> skipped) {
     static Stored at(long first) {
-      return new Stored(first, false, first, 0, first, 0, 0, NO_CHANGE, false, Map.of(), Map.of());
+      return new Stored(
+          first, false, first, 0, first, 0, 0, 0, NO_CHANGE, false, Map.of(), Map.of());
     }
   }
 
@@ -56,6 +59,7 @@ final class Track {
   private long next;
   private long highest;
   private long doubted;
+  private long id;
   private long change;
   private boolean unconfirmed;
 
@@ -72,6 +76,7 @@ final class Track {
     next = stored.next();
     highest = stored.highest();
     doubted = stored.doubted();
+    id = stored.id();
     change = stored.change();
     unconfirmed = stored.unconfirmed();
     gaps = new HashMap<>(stored.gaps());
@@ -87,6 +92,7 @@ final class Track {
         next,
         highest,
         doubted,
+        id,
         change,
         unconfirmed,
         gaps,
@@ -95,6 +101,10 @@ final class Track {
 
   long first() {
     return first;
+  }
+
+  long id() {
+    return id;
   }
 
   long change() {
@@ -196,7 +206,8 @@ final class Track {
   }
 
   /** Takes the position that the collection says it has. */
-  void foundAt(long saved, long newestChange) {
+  void foundAt(long saved, long collectionId, long newestChange) {
+    id = collectionId;
     change = newestChange;
     unconfirmed = false;
     partition.markChanged();

@@ -120,7 +120,7 @@ class CollectionFeedTest {
       Call call = feed.nextCall().orElse(null);
       switch (call) {
         case null -> {}
-        case Ask _ -> feed.take(new Found(Map.copyOf(positions), writes, false));
+        case Ask _ -> feed.take(new Found(Map.copyOf(positions), 1, writes, false));
         case Write write -> feed.take(collection.apply(write));
       }
     }

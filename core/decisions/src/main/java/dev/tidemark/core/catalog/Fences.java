@@ -111,7 +111,13 @@ public final class Fences {
    * its numbers shows no restore, since restarts leave those too ({@code RestoredFencesTest}).
    */
   private static boolean hasComeBack(Catalog catalog, String collection) {
-    return catalog.collection(collection).filter(it -> RestoreLease.of(catalog, it.spec().id()) == RestoreLease.USED || Breaks.lastLoss(catalog, it.spec()) > 0).isPresent();
+    return catalog
+        .collection(collection)
+        .filter(
+            it ->
+                RestoreLease.of(catalog, it.spec().id()) == RestoreLease.USED
+                    || Breaks.lastLoss(catalog, it.spec()) > 0)
+        .isPresent();
   }
 
   /** The first revision that the fences of a key and of the token's request let pass. */

@@ -69,7 +69,10 @@ class RestoredFencesTest {
 
   private Catalog wholeRestore() {
     CatalogImage image = catalog.image();
-    CatalogImage backup = image.cut(image.collections(), image.receipts()).with(Provenance.ofRestore(new Provenance.BackupId(7, 1, 0)));
+    CatalogImage backup =
+        image
+            .cut(image.collections(), image.receipts())
+            .with(Provenance.ofRestore(new Provenance.BackupId(7, 1, 0)));
     return new Catalog(Restore.into(CatalogImage.EMPTY, backup, BASE + 1000));
   }
 

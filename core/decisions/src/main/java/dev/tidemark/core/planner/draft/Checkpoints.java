@@ -296,10 +296,6 @@ public final class Checkpoints {
   }
 
   static Checkpoint find(CollectionState state, String name) {
-    return state
-        .checkpoint(name)
-        .orElseThrow(
-            () ->
-                Checkpoint.missing(state.spec().name(), name));
+    return state.checkpoint(name).orElseThrow(() -> Checkpoint.missing(state.spec().name(), name));
   }
 }
