@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.exc.JacksonIOException;
 
 /**
  * One run of an engine's command, which speaks JSON-RPC 2.0 on its standard input and output, one
@@ -205,7 +204,7 @@ public final class EngineProcess implements AutoCloseable {
           out.flush();
         }
       }
-    } catch (IOException | JacksonIOException | InterruptedException gone) {
+    } catch (IOException | JacksonException | InterruptedException gone) {
       // Its end fails every call.
     }
   }

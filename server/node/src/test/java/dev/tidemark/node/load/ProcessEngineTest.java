@@ -16,7 +16,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +123,27 @@ class ProcessEngineTest {
 
       assertFails(engine.merge(SPEC, query, partials, 1), "too many searches wait");
     }
+  }
+
+  @Test
+  void anEngineThatEndsInTheMiddleOfACallLeavesNoUncaughtException() throws Exception {
+    var uncaught = new CopyOnWriteArrayList<Throwable>();
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+    List<String> command = List.of("/bin/sh", "-c", "head -c 100000 >/dev/null");
+    List<RawJson> partials = List.of(new RawJson(Json.write("x".repeat(4 << 20))));
+    List<Thread> writers;
+    try (var engine =
+        new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE))) {
+      writers =
+          Thread.getAllStackTraces().keySet().stream()
+              .filter(thread -> thread.getName().equals("engine-calls") && !before.contains(thread))
+              .toList();
+      writers.forEach(each -> each.setUncaughtExceptionHandler((_, e) -> uncaught.add(e)));
+      assertFails(engine.merge(SPEC, json("sum"), partials, PATIENCE.toMillis()), "exited");
+    }
+    assertThat(writers).hasSize(1);
+    writers.getFirst().join();
+    assertThat(uncaught).isEmpty();
   }
 
   private ProcessEngine start() throws IOException {
