@@ -10,6 +10,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing takes the room that a sleeper needs to wake. Nodes have 100 MB. */
 class WakeRoomTest {
@@ -167,6 +170,47 @@ class WakeRoomTest {
     assertThat(answers).isNotEmpty().noneMatch(NodeStatus::safeToStop);
 
     rig.addNodes(1, 100 * MB);
+    rig.pass(2_000);
+    assertThat(node("n2").safeToStop()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainGoesOnWaitingWhileItsNodeIsDown(boolean newLeader) {
+    rig.addNodes(2, 100 * MB);
+    rig.call(new Call.Create(onDemand(60, 1), 0));
+    rig.write("sleeper", MB);
+    rig.write("sleeper", MB);
+    rig.call(new Call.Drain("n2", true));
+    if (newLeader) {
+      rig = new Rig(rig.log);
+      rig.addNodes(1, 100 * MB);
+    } else {
+      rig.nodes.get("n2").silent = true;
+    }
+
+    for (int step = 0; step < 12; step++) {
+      rig.pass(5_000);
+      assertThat(node("n2").safeToStop()).as("at %d ms", rig.now).isFalse();
+    }
+
+    rig.addNode(new NodeInfo("n3", "n3", "n3", "n3", "", 100 * MB, 8));
+    rig.pass(2_000);
+    assertThat(node("n2").safeToStop()).isTrue();
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aDrainWaitsWhileTheNodeThatHasTheRoomIsDown() {
+    rig.addNodes(2, 100 * MB);
+    sleeper(1, 50);
+    rig.nodes.get("n1").silent = true;
+    rig.pass(5_000);
+
+    rig.call(new Call.Drain("n2", true));
+    assertThat(node("n2").safeToStop()).isFalse();
+
+    rig.restart("n1", 100 * MB);
     rig.pass(2_000);
     assertThat(node("n2").safeToStop()).isTrue();
   }

@@ -256,6 +256,16 @@ public final class WakeRoom {
     return misfits.isEmpty();
   }
 
+  /**
+   * Whether a node that is draining must stay, since it keeps some of the room, or a node that was
+   * to take that over is down.
+   */
+  public boolean holdsUpDrainOf(NodeState node) {
+    return node.isDraining()
+        && (ledgers.apply(node).wakeRoom() > 0
+            || keeping.stream().map(Ledger::node).anyMatch(it -> counts(it) && !it.isLive()));
+  }
+
   /** The largest few that the last plan had no room for. */
   public List<String> misfits() {
     return List.copyOf(misfits);
@@ -293,26 +303,29 @@ public final class WakeRoom {
    * Deletes on both sides may have taken a full collection a little past its room, and capacity may
    * have shrunk. A new planner would otherwise give all of that room away ({@code SleepTest}).
    *
-   * <p>A draining node keeps what the others have no room for, which holds its drain up. It was
-   * otherwise called safe to stop, and took a sleeper's room with it ({@code WakeRoomTest}).
+   * <p>A draining node keeps what the others have no room for, which holds its drain up, however
+   * long it has been down. It was otherwise called safe to stop, and took a sleeper's room with it
+   * ({@code WakeRoomTest}).
    */
   private boolean reserveWhatThereIs(Need need) {
+    List<Ledger> all = nodesWhere(need.spec(), _ -> true);
     List<Ledger> staying = nodesFor(need.spec());
-    List<Ledger> withDraining = upOrSoonBack(need.spec());
+    List<Ledger> present = upOrSoonBack(need.spec());
+    boolean drains = all.stream().anyMatch(it -> it.node().isDraining() && !staying.contains(it));
     for (int fewer = 0; fewer < need.spec().copies(); fewer++) {
-      if (reserveTightly(need, staying, fewer)) {
+      // Room that deletes would have to give back first is no reason to let a node go.
+      if (reserveTightly(need, staying, fewer, drains ? 1 : STEPS_OF_DELETES)) {
         return fewer == 0;
-      } else if (withDraining.size() > staying.size()
-          && reserveTightly(need, withDraining, fewer)) {
+      } else if (drains
+          && reserveTightly(need, all, fewer, STEPS_OF_DELETES)
+          && reserveTightly(need, present, fewer, STEPS_OF_DELETES)) {
         break;
       }
     }
     return false;
   }
 
-  private boolean reserveTightly(Need need, List<Ledger> nodes, int fewer) {
-    // Room that deletes would have to give back first is no reason to let a node go.
-    int steps = nodes.size() < upOrSoonBack(need.spec()).size() ? 1 : STEPS_OF_DELETES;
+  private boolean reserveTightly(Need need, List<Ledger> nodes, int fewer, int steps) {
     return reserve(need, nodes, fewer, _ -> 0)
         || reserve(need, nodes, fewer, node -> -steps * node.step());
   }
@@ -345,29 +358,27 @@ public final class WakeRoom {
 
   /** The nodes that are expected to stay, or all that could serve it if none is. */
   private List<Ledger> nodesFor(CollectionSpec spec) {
-    List<NodeState> able =
-        planner.nodes().stream().filter(node -> node.info().canServe(spec)).toList();
-    List<NodeState> staying = able.stream().filter(this::counts).toList();
-    return (staying.isEmpty() ? able : staying).stream().map(ledgers).toList();
+    List<Ledger> staying = nodesWhere(spec, this::counts);
+    return staying.isEmpty() ? nodesWhere(spec, _ -> true) : staying;
   }
 
   private List<Ledger> upOrSoonBack(CollectionSpec spec) {
+    return nodesWhere(spec, this::isUpOrSoonBack);
+  }
+
+  private List<Ledger> nodesWhere(CollectionSpec spec, Predicate<NodeState> test) {
     return planner.nodes().stream()
-        .filter(node -> (isUp(node) || counts(node)) && node.info().canServe(spec))
+        .filter(node -> test.test(node) && node.info().canServe(spec))
         .map(ledgers)
         .toList();
   }
 
-  /**
-   * A new planner makes its first plan before it hears any node. A draining one then kept nothing,
-   * and was called safe to stop until the next plan ({@code WakeRoomTest}).
-   */
-  private boolean isUp(NodeState node) {
-    return WriteAdmission.counts(node);
+  private boolean isUpOrSoonBack(NodeState node) {
+    return node.downMs(planner.now()) < planner.settings().replaceAfterMs();
   }
 
   private boolean counts(NodeState node) {
-    return !node.isDraining() && node.downMs(planner.now()) < planner.settings().replaceAfterMs();
+    return !node.isDraining() && isUpOrSoonBack(node);
   }
 
   /** The largest segment that enlarges no node's slot, wherever its collection wakes. */

@@ -167,7 +167,7 @@ public final class Statuses {
               node.heat(),
               node.isWarming(),
               node.isStopping(),
-              node.isLive() && node.isDraining() && ledgers.of(node).wakeRoom() > 0));
+              ledgers.wakeRoom().holdsUpDrainOf(node)));
     }
     return new CellView.Totals(
         planner.catalog().term(), nodes, workers.ids().size(), freshness, jobs.problems());
