@@ -10,6 +10,6 @@
 
 **Not chosen.** Comparing two copies fails where there is one. Verifying once, after the last page, needs every node that served a page to be alive and to hold the same files.
 
-**Cost.** Each page of 1,000 matches costs a checksum pass over the searched copies, mostly from the page cache, and has 30 s for it. Deletes that come together share passes. This was not timed.
+**Cost.** A delete costs a checksum pass over the searched copies, mostly from the page cache, and has 30 s for it. Deletes that come together share passes. At first each 1,000 matches cost one: see [DISK-8](DISK-8.md).
 
 **Test.** `DamagedFilesTest.aSearchThatAWriteIsMadeOfTakesNothingFromThem`.

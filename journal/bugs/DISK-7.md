@@ -4,10 +4,8 @@
 
 **How it showed.** On two busy cores, `tidemark delete` of 95,000 rows in 0.7 GB failed after 10 s, and the rows stayed.
 
-**Cause.** Each page of 1,000 matches now verifies the searched files, and the command still had the timeout of a brief call.
+**Cause.** Each page of 1,000 matches verified the searched files.
 
-**Fix.** It waits for 300 s, as a batch of rows does. [DISK-8](DISK-8.md) is what is left.
+**Fix.** The files are verified once: see [DISK-8](DISK-8.md). The first answer only gave the command a timeout of 300 s, and has been taken back.
 
-**Cost.** It may retry that long on a cluster that does not answer.
-
-**Test.** `DeleteTimeoutTest.theCommandWaitsLongEnough` checks the default.
+**Test.** `LargeDeleteTest`.

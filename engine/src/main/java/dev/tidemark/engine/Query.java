@@ -7,6 +7,7 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.VectorQuery;
 import dev.tidemark.engine.search.CursorText;
+import dev.tidemark.engine.search.IdListing;
 import dev.tidemark.engine.search.Merge;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -37,8 +38,15 @@ public final class Query {
   private final List<Field> stats;
   private final ShardSet shards;
   private final Loosening loosening;
+  private final boolean listsIds;
 
   private Query(CollectionSpec spec, SearchRequest request, @Nullable Loosening later) {
+    this(spec, request, later, false);
+  }
+
+  private Query(
+      CollectionSpec spec, SearchRequest request, @Nullable Loosening later, boolean listsIds) {
+    this.listsIds = listsIds;
     this.spec = spec;
     this.request = request;
     words = words(request.query() != null ? request.query() : request.text());
@@ -93,7 +101,16 @@ public final class Query {
 
   /** The same search in a later round. */
   public Query loosened(Loosening next) {
-    return new Query(spec, request, next);
+    return new Query(spec, request, next, listsIds);
+  }
+
+  /** The same search by filter as an {@link IdListing}. */
+  public Query listingIds() {
+    return new Query(spec, request, loosening, true);
+  }
+
+  public boolean listsIds() {
+    return listsIds;
   }
 
   public Loosening loosening() {
@@ -198,6 +215,9 @@ public final class Query {
 
   /** How many hits each part must bring, of each level. Under {@code group_by}, how many groups. */
   public int wanted() {
+    if (listsIds) {
+      return Limits.MAX_BATCH_ROWS;
+    }
     int end = request.limit() == 0 ? 0 : request.offset() + request.limit();
     return fuses() ? Math.max(end, fusedRows()) : end;
   }

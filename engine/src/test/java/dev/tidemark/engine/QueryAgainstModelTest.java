@@ -107,7 +107,7 @@ class QueryAgainstModelTest {
 
   /** A third of the shards at a time, each summed at once. */
   private SearchResponse inSteps(CollectionSpec spec, SearchRequest request, Slice slice) {
-    var steps = new SearchSteps(spec, request, 0);
+    var steps = new SearchSteps(Query.compile(spec, request), request, 0);
     SearchResponse answer = null;
     while (answer == null) {
       ShardSet some =

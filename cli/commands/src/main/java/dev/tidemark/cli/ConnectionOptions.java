@@ -39,8 +39,7 @@ public final class ConnectionOptions {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description =
-          "How long to retry a call. Default: 10, and 300 for a batch of rows or a delete.")
+      description = "How long to retry a call. Default: 10, and 300 for a batch of rows.")
   @Nullable Integer timeoutSeconds;
 
   TidemarkClient open() throws IOException {

@@ -4,8 +4,6 @@ import dev.tidemark.api.Filter;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.Field;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -23,14 +21,6 @@ final class DeleteCommand extends ClientCommand {
       required = true,
       description = "As for search, which shows what would go: brand=Elm, 'price<=90'.")
   List<String> filters = new ArrayList<>();
-
-  /**
-   * A large delete verifies files for longer than a brief call waits ({@code DeleteTimeoutTest}).
-   */
-  @Override
-  TidemarkClient open() throws IOException {
-    return connection.open(Duration.ofMinutes(5));
-  }
 
   @Override
   void run(TidemarkClient client) {

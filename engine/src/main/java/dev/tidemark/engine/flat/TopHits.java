@@ -4,6 +4,7 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.engine.Ordering;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Query;
+import dev.tidemark.engine.search.IdListing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopHits {
   private static final int PREFETCHED_HITS = 32;
+  private static final int CANDIDATE_BYTES = 160;
   private static final Comparator<Candidate> WORST_FIRST =
       (a, b) -> Arrays.compareUnsigned(b.position, a.position);
 
@@ -38,7 +40,11 @@ final class TopHits {
 
   private final SearchContext context;
   private final Query query;
-  private final int limit;
+
+  /** It falls once the ids of an {@link IdListing} have used up their bytes. */
+  private int limit;
+
+  private long listedBytes;
   private final boolean onePerGroup;
   private final Ordering.@Nullable Parts after;
 
@@ -89,6 +95,17 @@ final class TopHits {
     both.addAll(drain());
     both.addAll(other.drain());
     return read(new ArrayList<>(both));
+  }
+
+  private void boundListing(Candidate added, @Nullable Candidate removed) {
+    if (removed == null) {
+      context.heap.take(CANDIDATE_BYTES + 2L * added.position.length);
+    }
+    listedBytes += added.position.length - (removed == null ? 0 : removed.position.length);
+    while (listedBytes > IdListing.MAX_BYTES) {
+      listedBytes -= best.remove().position.length;
+      limit = best.size();
+    }
   }
 
   private List<Candidate> drain() {
@@ -311,6 +328,9 @@ final class TopHits {
       best.add(candidate);
       if (group != null && onePerGroup) {
         byGroup.put(group, candidate);
+      }
+      if (query.listsIds()) {
+        boundListing(candidate, rival);
       }
       return true;
     }

@@ -91,7 +91,7 @@ public final class Merge {
   private Matches sum() {
     var hits = new ArrayList<Ranked>();
     long bytes = 0;
-    for (Ranked hit : best(_ -> true)) {
+    for (Ranked hit : query.listsIds() ? IdListing.of(query, settled).hits() : best(_ -> true)) {
       if (bytes <= Limits.MAX_PAGE_BYTES) {
         hits.add(hit);
       }
@@ -112,18 +112,27 @@ public final class Merge {
     for (Matches matches : settled) {
       total += matches.total();
     }
+    if (query.listsIds()) {
+      IdListing ids = IdListing.of(query, settled);
+      return answer(version, through, total, ids.hits(), ids.isCut());
+    }
     List<Ranked> best = afterPromoted(query.isHybrid() ? fuse() : best(Merge::isOrdinary));
     checkBytes(best);
     int end = Math.min(best.size(), request.offset() + request.limit());
     List<Ranked> page = best.subList(Math.min(end, request.offset()), end);
-    var hits = new Hit[page.size()];
-    Arrays.setAll(hits, at -> page.get(at).hit());
     boolean more =
         !page.isEmpty()
             && page.size() == request.limit()
             && total > end
             && request.vector() == null
             && request.groupBy() == null;
+    return answer(version, through, total, page, more);
+  }
+
+  private SearchResponse answer(
+      long version, long through, long total, List<Ranked> page, boolean more) {
+    var hits = new Hit[page.size()];
+    Arrays.setAll(hits, at -> page.get(at).hit());
     return new SearchResponse(
         version,
         through,

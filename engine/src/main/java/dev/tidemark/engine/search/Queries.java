@@ -65,6 +65,11 @@ public record Queries(CollectionSpec spec, List<Query> each) {
     return new Queries(spec, loosened);
   }
 
+  /** The same, each as an {@link IdListing}. */
+  public Queries listingIds() {
+    return new Queries(spec, each.stream().map(Query::listingIds).toList());
+  }
+
   public boolean mayLoosen() {
     return any(request -> request.query() != null);
   }

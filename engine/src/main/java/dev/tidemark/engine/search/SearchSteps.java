@@ -6,7 +6,6 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Query;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,12 +34,13 @@ public final class SearchSteps {
   /** The answer without its hits' fields, while those are looked up. */
   private @Nullable SearchResponse ranked;
 
-  public SearchSteps(CollectionSpec spec, SearchRequest given, long mostUnsummedBytes) {
+  /** {@code whole} is what {@code given} was compiled to. */
+  public SearchSteps(Query whole, SearchRequest given, long mostUnsummedBytes) {
     this.given = given;
     this.mostUnsummedBytes = mostUnsummedBytes;
-    whole = Query.compile(spec, given);
+    this.whole = whole;
     request = ranksFirst() ? given.toBuilder().select(List.of()).highlight(null).build() : given;
-    query = Query.compile(spec, request);
+    query = ranksFirst() ? Query.compile(whole.spec(), request) : whole;
     missing = query.shards();
   }
 

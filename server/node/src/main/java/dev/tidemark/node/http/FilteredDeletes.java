@@ -126,20 +126,20 @@ final class FilteredDeletes {
         SearchRequest.builder()
             .filter(delete.filter())
             .select(List.of())
-            .limit(Limits.MAX_HITS)
             .minChange(saved)
             .timeoutMs(WAIT_FOR_SAVED_MS);
+    // Too many matches are refused by a count, before any node lists them or verifies its files.
+    requireFew(pageOf(collection, search.limit(0).build(), saved).total());
+    search.limit(Limits.MAX_HITS);
     SearchResponse page;
     do {
       page = pageOf(collection, search.build(), saved);
-      if (page.total() > Limits.MAX_BATCH_ROWS) {
-        throw tooMany(page.total());
-      }
+      requireFew(page.total());
       for (Hit hit : page.hits()) {
         add(lineFor(hit.id(), delete), lines, page.total());
       }
       search.cursor(page.cursor()).minVersion(page.version());
-    } while (page.cursor() != null && page.hits().size() == Limits.MAX_HITS);
+    } while (page.cursor() != null);
     if (lines.size() == 0) {
       add(lineFor(ANY_ID, delete), lines, page.total());
     }
@@ -152,7 +152,7 @@ final class FilteredDeletes {
   private SearchResponse pageOf(String collection, SearchRequest search, long saved) {
     var ended = new AtomicBoolean();
     CompletableFuture<byte[]> page =
-        service.search(new ClientSearch(collection, search, 0, ended::get, true));
+        service.search(new ClientSearch(collection, search, 0, ended::get, search.limit() > 0));
     try {
       while (DraftName.isDraft(collection)
           && !page.thenApply(_ -> true).completeOnTimeout(false, LOOK_MS, MILLISECONDS).join()) {
@@ -179,6 +179,12 @@ final class FilteredDeletes {
     }
     lines.writeBytes(line);
     lines.write('\n');
+  }
+
+  private static void requireFew(long matches) {
+    if (matches > Limits.MAX_BATCH_ROWS) {
+      throw tooMany(matches);
+    }
   }
 
   private static TidemarkException tooMany(long matches) {

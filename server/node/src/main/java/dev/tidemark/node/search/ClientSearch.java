@@ -1,6 +1,7 @@
 package dev.tidemark.node.search;
 
 import dev.tidemark.api.SearchCall;
+import dev.tidemark.engine.search.IdListing;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -10,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * @param waitedMs how much of its timeout went on waiting for that turn
  * @param hungUp whether its client has gone, which any thread may ask
  * @param verified whether a write will be made of the answer, so that each node must verify the
- *     files that it has read
+ *     files that it has read. The answer is then an {@link IdListing}.
  */
 public record ClientSearch(
     String collection,

@@ -330,7 +330,7 @@ public final class SearchService {
       last.complete(null);
       roundBytes.set(0);
       loosenings = next;
-      query = shards.compile(Objects.requireNonNull(spec), request, next);
+      query = shards.compile(Objects.requireNonNull(spec), request, next, verified);
       return query;
     }
 

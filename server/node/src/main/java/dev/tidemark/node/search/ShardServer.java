@@ -119,7 +119,8 @@ public final class ShardServer implements Turns.Cores {
   }
 
   /** Checks a call against its collection, and gives it to that collection's engine. */
-  EngineSearch compile(CollectionSpec spec, SearchCall call, List<Loosening> round) {
+  EngineSearch compile(
+      CollectionSpec spec, SearchCall call, List<Loosening> round, boolean listsIds) {
     if (spec.opaque() != (call instanceof EngineQuery)) {
       throw Checks.bad(
           spec.opaque()
@@ -127,9 +128,11 @@ public final class ShardServer implements Turns.Cores {
                   .formatted(spec.name(), spec.engine())
               : spec.name() + " has the built-in engine, which takes POST .../search");
     }
-    return call instanceof EngineQuery opaque
-        ? new ProcessSearch(engines.beside(spec), merges, spec, opaque.query())
-        : new BuiltInSearch(call, Queries.compile(spec, call).inRound(round), threads);
+    if (call instanceof EngineQuery opaque) {
+      return new ProcessSearch(engines.beside(spec), merges, spec, opaque.query());
+    }
+    Queries queries = Queries.compile(spec, call).inRound(round);
+    return new BuiltInSearch(call, listsIds ? queries.listingIds() : queries, threads);
   }
 
   UsageMeter usage() {
@@ -150,7 +153,7 @@ public final class ShardServer implements Turns.Cores {
             self,
             request.collection(),
             request.length(),
-            spec -> compile(spec, request.search(), request.round()),
+            spec -> compile(spec, request.search(), request.round(), request.verified()),
             true,
             deadlineNanos,
             () -> false,

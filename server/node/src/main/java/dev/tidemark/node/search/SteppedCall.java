@@ -36,7 +36,9 @@ final class SteppedCall {
 
   private SearchSteps nextSearch() {
     return new SearchSteps(
-        whole.queries().spec(), whole.call().searches().get(answers.size()), MOST_UNSUMMED_BYTES);
+        whole.queries().each().get(answers.size()),
+        whole.call().searches().get(answers.size()),
+        MOST_UNSUMMED_BYTES);
   }
 
   /** What the next step asks. */
