@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -9,28 +10,23 @@ import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the {@link PostingList}s of a query's words in one field of one segment.
+ * Finds the {@link PostingList}s of a query's words in one text field of one segment.
  *
- * @param values a part of a keyword's column. Its index lists values, each of which has rows of its
- *     own.
  * @param recount null unless the index has format 2
  */
 record FieldPostings(
-    TextIndex index,
-    @Nullable ColumnPart values,
-    LengthNorms norms,
-    @Nullable Recount recount,
-    Scratch scratch) {
+    TextIndex index, LengthNorms norms, @Nullable Recount recount, Scratch scratch) {
   /** Fewer completions are read sooner one by one than joined. */
   private static final int FEWEST_JOINED = 8;
 
   /** What a search's lists use again in each segment. */
   static final class Scratch {
     final Prefetch prefetch = new Prefetch();
-    private final Block block = new Block();
+    final Block block = new Block();
+    final RowSet values = new RowSet();
     private final IntArrayList places = new IntArrayList();
     private final List<RowSet> sets = new ArrayList<>();
-    private final SearchContext context;
+    final SearchContext context;
     private int used;
 
     Scratch(SearchContext context) {
@@ -42,7 +38,7 @@ record FieldPostings(
       used = 0;
     }
 
-    private RowSet emptySet(int rows) {
+    RowSet emptySet(int rows) {
       if (used == sets.size()) {
         sets.add(new RowSet());
       }
@@ -59,30 +55,34 @@ record FieldPostings(
 
   /** The rows that have all these words, each scored as a usual row with one term. */
   void ofPhrase(List<Variants> words, Consumer<PostingList> found) {
+    withAll(words, index)
+        .map(rows -> streamed(rows.get().cost(), () -> CandidateSource.scoredAlike(rows.get())))
+        .ifPresent(found);
+  }
+
+  /** The rows of an index that have all these words, or nothing if it lacks one. */
+  static Optional<Supplier<TextMatcher>> withAll(List<Variants> words, TextIndex index) {
     var places = new ArrayList<List<Integer>>();
     for (Variants word : words) {
       var any = new ArrayList<Integer>();
       word.find(index, (_, place) -> any.add(place));
       if (any.isEmpty()) {
-        return;
+        return Optional.empty();
       }
       places.add(any);
     }
-    scoredAlike(
+    return Optional.of(
         () -> {
           var all = new ArrayList<TextMatcher>();
           for (List<Integer> any : places) {
             all.add(TextMatcher.anyOf(any.stream().map(index::rowsAt).toList()));
           }
           return TextMatcher.allOf(all);
-        },
-        found);
+        });
   }
 
   private void ofTerm(int place, Consumer<PostingList> found) {
-    if (values != null) {
-      scoredAlike(() -> index.rowsAt(place), found);
-    } else if (recount != null) {
+    if (recount != null) {
       long size = index.rowsAt(place).cost();
       found.accept(streamed(size, () -> index.rowsAt(place).recounted(norms, recount)));
     } else {
@@ -113,7 +113,7 @@ record FieldPostings(
         completions,
         scratch.prefetch,
         place -> {
-          if (values == null && index.isRepeated(place)) {
+          if (index.isRepeated(place)) {
             ofTerm(place, found);
           } else {
             once.add(place);
@@ -127,39 +127,7 @@ record FieldPostings(
     for (int i = 0; i < once.size(); i++) {
       index.markRowsAt(once.get(i), joined);
     }
-    found.accept(
-        values == null
-            ? new MarkedPostings(joined, index.lengths(), norms)
-            : new MarkedPostings(rowsWith(joined, values), null, norms));
-  }
-
-  private RowSet rowsWith(RowSet some, ColumnPart part) {
-    RowSet rows = scratch.emptySet(part.segmentRows());
-    for (int value = some.next(0); value != CandidateSource.END; value = some.next(value + 1)) {
-      rows.addAll(part.rowsOf(value + 1), scratch.block);
-    }
-    return rows;
-  }
-
-  private void scoredAlike(Supplier<TextMatcher> matches, Consumer<PostingList> found) {
-    if (values == null) {
-      found.accept(
-          streamed(matches.get().cost(), () -> CandidateSource.scoredAlike(matches.get())));
-      return;
-    }
-    scratch.context.checkDeadline();
-    TextMatcher matching = matches.get();
-    if (matching.cost() > 1) {
-      var rows = new KeywordPostings(matching, values);
-      scratch.context.heap.take(rows.heapBytes());
-      found.accept(rows);
-      return;
-    }
-    matching.forEach(
-        value -> {
-          int size = values.column().start(value + 2) - values.column().start(value + 1);
-          found.accept(streamed(size, () -> CandidateSource.scoredAlike(values.rowsOf(value + 1))));
-        });
+    found.accept(new MarkedPostings(joined, index.lengths(), norms));
   }
 
   private PostingList streamed(long size, Supplier<CandidateSource> rows) {
