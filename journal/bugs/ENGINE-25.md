@@ -12,4 +12,8 @@ A refused `open` was blamed on the last new file, so that remedy would have had 
 
 **Test.** `OwnEngineTest` withdraws and replaces files that are refused at `load` and at `open`. `RefusedOpensTest` has six seals in one next, and `OpaqueCompactionTest` a copy that follows.
 
-**Left.** Within one seal, a refused `open` is still blamed on its last file. The first remedy named that segment, and the test showed it to be a good one, so the command withdraws a whole seal. A draft that is no following copy misses the withdrawal, as it does any compaction, so its publish gets 409.
+**Within one seal** a refused `open` was still blamed on the last file, so a compaction of the named segment removed a good one. The node now bisects the new segments with further opens (`ProcessEngine.culpritIn`), which costs a few opens at each refusal. `ProcessEngineTest.aRefusedOpenIsBlamedOnItsBadFile` fails without that.
+
+**Left.** An `open` that crashes the engine is still blamed on its seal's last file. Each step of a bisection could end the engine again, and with it the searches of all its collections, so that was not built. The seal is the right one, and the command withdraws it whole. `soIsAnOpenThatCrashesTheEngine` is expected to fail.
+
+A draft that is no following copy misses a withdrawal, as it does any compaction, so its publish gets 409. That is the manual's rule for what cannot be carried over, and loses nothing. It was left as it is.

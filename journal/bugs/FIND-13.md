@@ -13,3 +13,7 @@
 **What is left.** A seller with one exact row and 14 near ones goes from 15 hits to 1 when another adds ten exact rows. No rule for `filter` can mend that and keep the counts. `QuerySearchTest.norDoTheyNarrowIt` is expected to fail.
 
 **Tests.** `anotherBrandsCloserRowsDoNotEmptyASearch` in `QuerySearchTest`, and its like in `HybridSearchTest`. `QueryAgainstModelTest` chooses every value of every facet that it is shown.
+
+**Checked by** a second model, which did not write this argument. It holds, since three of the manual's promises force the test's answer. Without a filter, 11 rows have every word, so the search does not loosen. A facet counts the matches exactly, so it shows north with 1. And choosing a value gives just that count. An answer of 15 must break one of them.
+
+It tried each. With `filter` built to act as `scope`, `norDoTheyNarrowIt` passed, and a value that was shown with 3 gave 23 (`choosingAFacetValueGivesJustItsCount`). The other two were only reasoned. To show each value with what choosing it would give makes a facet count rows that are no matches. To loosen the unfiltered search until every possible filter has enough rows is to loosen fully always, since a filter can pick one row. So this is a choice between two meanings, and a search has both: `filter` and `scope`.

@@ -10,4 +10,4 @@
 
 **Cost.** A small table for each reply. This was not timed.
 
-**Test.** `JsonOutlineTest`.
+**Test.** `JsonOutlineTest`, which a second model saw fail with the shared table of keys. It never calls the code that reads replies, so `SupervisedEngineTest.aReplyPastTheLimitFailsOnlyItsCall` got a case with a long key, and counts what the reader allocates. That fails with the old skimming.

@@ -10,4 +10,4 @@
 
 **Cost.** A few bytes for each waiting seal.
 
-**Test.** `RefusedFilesTest.aWithdrawalNeverRewindsPastACompactionsPosition`.
+**Test.** `RefusedFilesTest.aWithdrawalNeverRewindsPastACompactionsPosition`. A second model saw it fail without the check.

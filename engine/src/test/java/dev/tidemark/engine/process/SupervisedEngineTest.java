@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidemark.api.RawJson;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -52,6 +55,7 @@ class SupervisedEngineTest {
   @ValueSource(
       strings = {
         "{'jsonrpc':'2.0','id':$id,'result':['#']}",
+        "{'result':{'#':1},'id':$id,'jsonrpc':'2.0'}",
         "{'result':'#','id':$id,'jsonrpc':'2.0'}"
       })
   void aReplyPastTheLimitFailsOnlyItsCall(String reply) throws Exception {
@@ -59,13 +63,23 @@ class SupervisedEngineTest {
     String print =
         "if [ $id = 1 ]; then printf \"%s\"; head -c %d /dev/zero | tr -c x x; echo \"%s\"; continue; fi"
             .formatted(around[0], 48 << 20, around[1]);
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
     try (var engine = start("", print, log::add)) {
       assertThat(engine.merge(MERGE))
           .failsWithin(PATIENCE)
           .withThrowableThat()
           .withMessageContaining("more than 48 MiB");
       assertThat(engine.merge(MERGE).get()).hasToString("6");
+      assertThat(allocatedByReader(before) >> 20).as("MiB allocated").isBetween(48L, 3 * 48L);
     }
+  }
+
+  private static long allocatedByReader(Set<Thread> others) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().equals("engine-replies") && !others.contains(thread))
+        .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.threadId()))
+        .sum();
   }
 
   @Test

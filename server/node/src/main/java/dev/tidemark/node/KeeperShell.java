@@ -309,8 +309,8 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       } else {
         LOG.error("Cannot open {} of {}", slice.id(), slice.spec().name(), failure);
       }
-      if (cause instanceof RefusedObjectException) {
-        keeper.openRefused(slice, detail);
+      if (cause instanceof RefusedObjectException refused) {
+        keeper.openRefused(slice, refused.culprit(), detail);
       } else {
         keeper.openFailed(slice, null, detail, full ? patchBytes : 0);
       }

@@ -334,8 +334,8 @@ public final class ViewKeeper<S> {
         nowMs);
   }
 
-  /** A running engine would not open a slice. The last object that is new in it is blamed. */
-  public void openRefused(PinnedSnapshot<S> slice, String detail) {
+  /** A running engine would not open a slice. Without a culprit, its last new object is blamed. */
+  public void openRefused(PinnedSnapshot<S> slice, @Nullable StoredObject culprit, String detail) {
     var fresh = new ArrayList<>(slice.objects());
     if (slice.base != null) {
       fresh.removeAll(new HashSet<>(slice.base.objects()));
@@ -344,7 +344,10 @@ public final class ViewKeeper<S> {
       openFailed(slice, null, detail);
     } else {
       slice.owner.openFailed(
-          slice, new ReplicaReport.Trouble(fresh.getLast(), false, detail, 0, true), nowMs);
+          slice,
+          new ReplicaReport.Trouble(
+              culprit != null ? culprit : fresh.getLast(), false, detail, 0, true),
+          nowMs);
     }
   }
 

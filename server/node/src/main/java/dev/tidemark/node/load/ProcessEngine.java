@@ -26,6 +26,7 @@ import dev.tidemark.store.Checksums;
 import dev.tidemark.wire.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -183,14 +184,10 @@ public final class ProcessEngine implements ServingEngine {
 
   /** Opens a view of loaded pieces, which its caller closes. */
   public CompletableFuture<View.Named> open(CollectionSpec spec, List<Piece> pieces) {
-    String view = spec.name() + "#" + views.incrementAndGet();
-    List<EngineCall.Segment> segments = pieces.stream().map(ProcessEngine::segment).toList();
-    var open = new EngineCall.Open(view, settingsOf(spec), segments);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            open(spec, open);
-            return new View.Named(view);
+            return openOrBlame(spec, pieces);
           } catch (IOException e) {
             throw new CompletionException(e);
           }
@@ -198,16 +195,65 @@ public final class ProcessEngine implements ServingEngine {
         Thread::startVirtualThread);
   }
 
+  private View.Named openOrBlame(CollectionSpec spec, List<Piece> pieces) throws IOException {
+    var answered = new AtomicBoolean();
+    try {
+      return open(spec, pieces, answered);
+    } catch (RefusedObjectException refused) {
+      throw answered.get()
+          ? new RefusedObjectException(
+              String.valueOf(refused.getMessage()), culpritIn(spec, pieces))
+          : refused;
+    }
+  }
+
+  /**
+   * An engine does not say for which file it refuses a view, and the status named a good one
+   * ({@code ProcessEngineTest}). So this bisects the new pieces, for as long as the engine lives.
+   */
+  private @Nullable StoredObject culpritIn(CollectionSpec spec, List<Piece> pieces) {
+    var fresh = new LinkedHashMap<Piece, StoredObject>();
+    for (Piece piece : pieces) {
+      piece.content().objects().stream()
+          .filter(object -> !viewed.contains(nameOf(object)))
+          .findFirst()
+          .ifPresent(object -> fresh.put(piece, object));
+    }
+    List<Piece> suspected = List.copyOf(fresh.keySet());
+    int refused = suspected.size();
+    for (int taken = 0; refused - taken > 1; ) {
+      int tried = (taken + refused) / 2;
+      Set<Piece> leftOut = Set.copyOf(suspected.subList(tried, suspected.size()));
+      var answered = new AtomicBoolean();
+      try {
+        close(open(spec, pieces.stream().filter(it -> !leftOut.contains(it)).toList(), answered));
+        taken = tried;
+      } catch (IOException _) {
+        if (!answered.get()) {
+          return null;
+        }
+        refused = tried;
+      }
+    }
+    return refused == 0 ? null : fresh.get(suspected.get(refused - 1));
+  }
+
   /**
    * An open is known by the objects that no view has had. A crash counts as its refusal at once, so
    * that the planner tries their changes apart, and the same ones come again.
+   *
+   * @param answered is set if the engine refuses it with a reply
    */
-  private void open(CollectionSpec spec, EngineCall.Open open) throws IOException {
+  private View.Named open(CollectionSpec spec, List<Piece> pieces, AtomicBoolean answered)
+      throws IOException {
+    var view = new View.Named(spec.name() + "#" + views.incrementAndGet());
+    List<EngineCall.Segment> segments = pieces.stream().map(ProcessEngine::segment).toList();
+    var open = new EngineCall.Open(view.name(), settingsOf(spec), segments);
     List<String> fresh = open.objects().stream().filter(it -> !viewed.contains(it)).toList();
     Supplier<CompletableFuture<?>> call = () -> engine.open(open);
     if (fresh.isEmpty()) {
       await(refusable(call.get()));
-      return;
+      return view;
     }
     var crashed = new AtomicBoolean();
     try {
@@ -217,12 +263,17 @@ public final class ProcessEngine implements ServingEngine {
           () ->
               call.get()
                   .whenComplete(
-                      (_, why) ->
-                          crashed.set(why != null && EngineException.wasOpenAtACrash(why))));
+                      (_, why) -> {
+                        crashed.set(why != null && EngineException.wasOpenAtACrash(why));
+                        answered.set(
+                            why != null
+                                && EngineException.kindOf(why) != EngineException.Kind.ENDED);
+                      }));
     } catch (IOException e) {
       throw crashed.get() ? new RefusedObjectException(String.valueOf(e.getMessage())) : e;
     }
     viewed.addAll(fresh);
+    return view;
   }
 
   /** The view must stay open until this has ended. */

@@ -2,12 +2,18 @@ package dev.tidemark.node.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.process.SupervisedEngine;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,8 +26,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessEngineTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -30,7 +39,7 @@ class ProcessEngineTest {
 
   /**
    * The query "boom" ends it. A load, and the query "slow", last until the file "go" exists, and
-   * end it if "crash" does.
+   * end it if "crash" does. It refuses to open a "bad" file, and a "fatal" one ends it.
    */
   private static final String ENGINE =
       """
@@ -40,6 +49,8 @@ class ProcessEngineTest {
         id=${line#*'"id":'}; id=${id%%,*}
         case $line in
           *'"boom"'*) exit 5 ;;
+          *'"open"'*fatal*) exit 5 ;;
+          *'"open"'*bad*) echo '{"jsonrpc":"2.0","id":'$id',"error":{"code":1,"message":"no"}}' ;;
           *'"load"'* | *'"slow"'*) touch loading
             (while kill -0 $$ && ! [ -e go ]; do [ -e crash ] && kill -USR1 $$; sleep 0.05; done
               kill -0 $$ && reply $id) & ;;
@@ -144,6 +155,67 @@ class ProcessEngineTest {
     assertThat(writers).hasSize(1);
     writers.getFirst().join();
     assertThat(uncaught).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3, 4})
+  void aRefusedOpenIsBlamedOnItsBadFile(int bad) throws IOException {
+    assertBlamed(bad, "bad");
+  }
+
+  @Test
+  @KnownBug(id = "ENGINE-25", fails = "the blamed file")
+  void soIsAnOpenThatCrashesTheEngine() throws IOException {
+    assertBlamed(2, "fatal");
+  }
+
+  private void assertBlamed(int bad, String name) throws IOException {
+    List<Piece> pieces =
+        IntStream.range(0, 5).mapToObj(n -> piece(n, n == bad ? name : "good")).toList();
+    try (ProcessEngine engine = start()) {
+      Files.createFile(dir.resolve("go"));
+      Path empty = Files.createFile(dir.resolve("rows"));
+      for (Piece piece : pieces) {
+        engine.load(SPEC, piece.content().rows(), empty, () -> {});
+      }
+      assertThat(catchThrowable(engine.open(SPEC, pieces)::join).getCause())
+          .isInstanceOfSatisfying(
+              RefusedObjectException.class,
+              refused ->
+                  assertThat(refused.culprit())
+                      .as("the blamed file")
+                      .isEqualTo(pieces.get(bad).content().rows()));
+    }
+  }
+
+  private static Piece piece(int id, String name) {
+    var object = new StoredObject("1/" + id + "-" + name, 0, 0, 0, null, 1);
+    return Piece.whole(
+        new Segment(
+            id + 1, 1, Segment.Origin.SEAL, new Content(ShardSet.of(0), 1, 0, object, List.of())));
+  }
+
+  /** In a node, the background verification may find the damage first and hide this path. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsDamagedOrGoneIsFetchedBeforeARestartLoadsIt(boolean gone) throws IOException {
+    byte[] bytes = {1};
+    Path file = Files.write(dir.resolve("rows"), bytes);
+    var object =
+        new StoredObject("1/0-f", 0, 1, StoredObject.checksum(ByteBuffer.wrap(bytes)), null, 1);
+    Files.createFile(dir.resolve("go"));
+    try (ProcessEngine engine = start()) {
+      engine.load(SPEC, object, file, () -> Files.write(file, bytes));
+      awaitCall();
+      Files.write(file, new byte[] {2});
+      if (gone) {
+        Files.delete(file);
+      }
+      assertFails(ask(engine, "boom", PATIENCE.toMillis()), "exited with status 5");
+
+      awaitCall();
+      assertThat(file).hasBinaryContent(bytes);
+    }
   }
 
   private ProcessEngine start() throws IOException {
