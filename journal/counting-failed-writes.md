@@ -13,7 +13,7 @@ Each [problem](health-and-quotas.md) was made where its cause was known: the pla
 | An alert on `tidemark_refusals_total` | Passed over. Status and the console would still say nothing, and the series names no collection. |
 | Each node counts what it answers | Built. `WriteOutcomes` sits where the HTTP reply is made, so it sees any cause. It goes to the leader in the health report that nodes already send, and the planner's thread has no part in it. |
 
-Counting errors was not enough. Under a hanging store a write of 1 MB had not failed after 20 s, since each of its six attempts gets 12 s. So a write that has had no answer for 5 s is a problem too, of a milder kind, because a very large write may take that long. A client that hangs up first has seen a failure, and is counted as one.
+Counting errors was not enough. Under a hanging store a write of 1 MB had not failed after 20 s, since each of its six attempts gets 12 s. So a write that has had no answer for 5 s is a problem too, of a milder kind, because a very large write may take that long. A client that hangs up first has seen a failure, and is counted as one, unless it [may have hedged](bugs/STATUS-4.md).
 
 A 4xx is the caller's mistake, and is left out: otherwise any token could page the operator. A 429 for load counts as `backlog`, so that an import pages nobody. Refusals for room and quota stay with the planner, which knows when they are cured.
 

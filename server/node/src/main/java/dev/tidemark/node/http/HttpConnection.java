@@ -1,6 +1,7 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Headers;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.search.Waiter;
@@ -268,7 +269,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void handle(
       ChannelHandlerContext context, Exchange current, HttpAdmission.Admitted admitted) {
     current.handling = true;
-    current.write = current.writesTo == null ? null : writes.begin(current.writesTo);
+    if (current.writesTo != null) {
+      boolean mayBeHedged = current.head.headers().contains(Headers.WRITE_TOKEN);
+      current.write = writes.begin(current.writesTo, mayBeHedged);
+    }
     if (admitted.endpoint().saves()
         && !admitted
             .body()

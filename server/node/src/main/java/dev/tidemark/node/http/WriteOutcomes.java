@@ -29,18 +29,29 @@ final class WriteOutcomes {
   /** A write whose body has arrived, until it is answered or its client hangs up. */
   final class Pending {
     private final String collection;
+    private final boolean mayBeHedged;
     private final long sinceMs = clockMs.getAsLong();
 
-    private Pending(String collection) {
+    private Pending(String collection, boolean mayBeHedged) {
       this.collection = collection;
+      this.mayBeHedged = mayBeHedged;
     }
 
     void answered() {
       pending.remove(this);
     }
 
+    /**
+     * A client that hedges hangs up on one attempt because another was saved. To call that a
+     * failure paged the operator of a cluster that had saved every write.
+     */
     void abandoned() {
-      if (pending.remove(this)) {
+      if (!pending.remove(this)) {
+        return;
+      }
+      if (mayBeHedged) {
+        count(collection, Problem.Kind.WRITES_UNANSWERED, "");
+      } else {
         count(collection, Problem.Kind.WRITES_FAILING, "the client gave up before an answer");
       }
     }
@@ -60,8 +71,8 @@ final class WriteOutcomes {
     this.clockMs = clockMs;
   }
 
-  Pending begin(String collection) {
-    var write = new Pending(collection);
+  Pending begin(String collection, boolean mayBeHedged) {
+    var write = new Pending(collection, mayBeHedged);
     pending.add(write);
     return write;
   }

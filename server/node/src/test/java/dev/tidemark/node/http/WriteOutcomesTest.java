@@ -2,9 +2,11 @@ package dev.tidemark.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.Headers;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.Problem.Kind;
 import dev.tidemark.model.status.WriteTrouble;
 import dev.tidemark.wire.Lines;
@@ -55,10 +57,29 @@ class WriteOutcomesTest {
   }
 
   @Test
+  void anAttemptThatMayHaveLostToItsHedgeIsOnlyUnanswered() throws Exception {
+    SampleService service = answering(new CompletableFuture<>());
+    String attempt =
+        TestServer.request(
+            WRITE,
+            "{}",
+            Headers.IDEMPOTENCY_KEY + ": k",
+            Headers.WRITE_TOKEN + ": " + new WriteToken(1, 1));
+    try (var server = new TestServer(service)) {
+      try (Socket _ = server.open(attempt)) {
+        TestServer.await(() -> !service.asked.isEmpty());
+      }
+      TestServer.await(() -> !server.report().writes().isEmpty());
+      assertThat(server.report().writes())
+          .containsExactly(new WriteTrouble("shop", Kind.WRITES_UNANSWERED, 1, ""));
+    }
+  }
+
+  @Test
   void failuresAreCountedUntilThereHasBeenNoneForAWhile() {
     outcomes.refused("shop", down);
     nowMs.addAndGet(WriteOutcomes.SHOWN_MS - 1);
-    outcomes.begin("shop").answered();
+    outcomes.begin("shop", false).answered();
     outcomes.refused("shop", down);
     nowMs.addAndGet(WriteOutcomes.SHOWN_MS - 1);
     assertThat(outcomes.troubles()).extracting(WriteTrouble::writes).containsExactly(2L);
@@ -68,7 +89,7 @@ class WriteOutcomesTest {
 
   @Test
   void aWriteThatHangsIsShownBeforeItFails() {
-    WriteOutcomes.Pending write = outcomes.begin("shop");
+    WriteOutcomes.Pending write = outcomes.begin("shop", false);
     assertThat(outcomes.troubles()).isEmpty();
     nowMs.addAndGet(WriteTrouble.UNANSWERED_SECONDS * 1_000L);
     assertThat(outcomes.troubles())
