@@ -56,7 +56,7 @@ class PatchRoomTest {
   }
 
   @Test
-  void aColumnOfHalfTheRowsIsPatchedAtOnceOnAFullNodeAndNearAQuota() {
+  void aColumnOfEveryRowIsPatchedAtOnceOnAFullNodeAndNearAQuota() {
     int rows = 7_000;
     try (LocalCluster cluster = Clusters.named("patch-full").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
@@ -66,14 +66,14 @@ class PatchRoomTest {
       client.admin().setQuota("shop", bytes + bytes / 8);
 
       var batch = new Batch();
-      IntStream.range(0, rows / 2).forEach(id -> batch.patch("p" + id, 1, Map.of("stock", 2)));
+      IntStream.range(0, rows).forEach(id -> batch.patch("p" + id, 1, Map.of("stock", 2)));
       String all = new String(batch.toJsonLines(), UTF_8);
       assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
           .startsWith("{\"change\"");
 
       Eventually.settled(client, "shop");
       var patched = SearchRequest.builder().filter(List.of(Filter.eq("stock", 2))).build();
-      assertThat(client.search("shop", patched).total()).isEqualTo(rows / 2);
+      assertThat(client.search("shop", patched).total()).isEqualTo(rows);
     }
   }
 
