@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * What a node tells clients that its cluster is called, so that an address which has passed to
  * another cluster takes none of their calls.
  *
- * <p>Each cell of a service has a number of its own, and all know the later cells' origins. So a
- * name is a list of those, and two names mean the same service if they have one in common.
+ * <p>Each cell of a service has a number of its own, and all know the first cell's and the later
+ * cells' origins. So a name is a list of those, and two names mean the same service if they have
+ * one in common. The first cell's number outlasts the cells that come and go, and their origins
+ * outlast its restore.
  *
  * <p>A client whose addresses have all passed to one cluster follows it. That is right only after a
  * restore, so a name ends with the cluster's ancestor, and only kin are told it in a refusal.
@@ -34,15 +36,20 @@ public record ClusterName(String header) {
     if (cluster == Wire.NO_CLUSTER) {
       return UNKNOWN;
     }
-    Stream<CellId> known =
-        cells == null
-            ? Stream.empty()
-            : Stream.concat(Stream.of(cells.self()), cells.all().stream().map(Cells.Member::id));
     return new ClusterName(
-        Stream.concat(Stream.of(cluster), known.filter(id -> !id.isFirst()).map(CellId::origin))
+        Stream.concat(Stream.of(cluster), cells == null ? Stream.empty() : knownToAll(cells))
+            .filter(number -> number != Wire.NO_CLUSTER)
             .distinct()
             .map(Long::toHexString)
             .collect(Collectors.joining(" ")));
+  }
+
+  private static Stream<Long> knownToAll(Cells cells) {
+    Stream<Long> origins =
+        Stream.concat(Stream.of(cells.self()), cells.all().stream().map(Cells.Member::id))
+            .filter(id -> !id.isFirst())
+            .map(CellId::origin);
+    return Stream.concat(origins, Stream.of(cells.firstCoordinators().group()));
   }
 
   /** With 0, it was not restored. */

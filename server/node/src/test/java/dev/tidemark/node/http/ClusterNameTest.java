@@ -1,4 +1,5 @@
 package dev.tidemark.node.http;
+import dev.tidemark.core.protocol.Coordinators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,20 +69,36 @@ class ClusterNameTest {
   @Test
   void theCellsOfOneServiceTakeEachOthersCallsAndNoOtherServices() {
     var east = new CellId("east", 77, 0);
-    own = ClusterName.of(1, cells(CellId.FIRST, east));
+    own = ClusterName.of(1, cells(1, CellId.FIRST, east));
 
     assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(200);
-    assertThat(writeFor(ClusterName.of(2, cells(east, east))).status()).isEqualTo(200);
-    ClusterName other = ClusterName.of(3, cells(CellId.FIRST, new CellId("east", 78, 0)));
+    assertThat(writeFor(ClusterName.of(2, cells(1, east, east))).status()).isEqualTo(200);
+    ClusterName other = ClusterName.of(3, cells(3, CellId.FIRST, new CellId("east", 78, 0)));
     assertThat(writeFor(other).status()).isEqualTo(421);
   }
 
-  private static Cells cells(CellId self, CellId later) {
+  @Test
+  void aNameOutlastsTheComingAndGoingOfCells() {
+    var east = new CellId("east", 77, 0);
+    var west = new CellId("west", 78, 0);
+    List<ClusterName> overTime =
+        List.of(
+            ClusterName.of(1, null),
+            ClusterName.of(2, cells(1, east, east)),
+            ClusterName.of(3, cells(1, west, west)));
+
+    for (ClusterName now : overTime) {
+      own = now;
+      assertThat(overTime).map(then -> writeFor(then).status()).containsOnly(200);
+    }
+  }
+
+  private static Cells cells(long first, CellId self, CellId later) {
     return new Cells(
         self,
         1,
         List.of(
-            new Cells.Member(CellId.FIRST, List.of(), false),
+            new Cells.Member(CellId.FIRST, List.of(), false, new Coordinators(first, List.of())),
             new Cells.Member(later, List.of(), false)));
   }
 

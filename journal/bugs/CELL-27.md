@@ -1,0 +1,11 @@
+# CELL-27: Adding or removing a cell shut an idle client out
+
+**Found by** a model that tested the clients behind a balancer. Rank 2.
+
+**How it showed.** A client's last reply came from the cell east, which was then stopped and forgotten. Every node answered it 421 from then on. So did a new cell, to a client whose last reply came before there were any.
+
+**Cause.** Two cells' names had only the later cells' origins in common, and a lone first cell has none.
+
+**Fix.** Every cell's name also has the first cell's number.
+
+**Test.** `ClusterNameTest.aNameOutlastsTheComingAndGoingOfCells`, which failed before.
