@@ -2,11 +2,14 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.Manifest;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.StoredObject;
@@ -28,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -218,6 +222,53 @@ class BackupUpdateTest {
       assertThat(positionOfWholeBackup()).as("at step %d", at).isEqualTo(shop.catalog.position());
     }
     assertThat(overtaken).isBetween(1, REQUESTS - 1);
+  }
+
+  @Test
+  void aCollectionsBackupIsNotReplacedByThatOfANamesake() throws IOException {
+    var moving = BackupLocation.of(dir.resolve("moving"));
+    Backup.take(shop, shop.store, moving, "shop", 1, _ -> {});
+    long position = positionOfWhole(moving);
+    shop.apply(new CatalogRecord.Dropped("shop"));
+    shop.create("shop");
+
+    assertThatThrownBy(() -> Backup.take(shop, shop.store, moving, "shop", 2, _ -> {}))
+        .hasMessageContaining("an earlier collection shop");
+    assertThat(positionOfWhole(moving)).isEqualTo(position);
+  }
+
+  @Test
+  void whatAFailedRunLeftInADirectoryGoesBeforeMoreIsCopiedUnlessItIsStillOfUse()
+      throws IOException {
+    var to = BackupLocation.of(dir.resolve("disk"));
+    Backup.take(shop, shop.store, to, 1, _ -> {});
+    long position = positionOfWhole(to);
+    StoredObject dropped = failAfterCopyingTheFileOf(to, "dropped");
+    failAfterCopyingTheFileOf(to, "kept");
+    assertThat(to.holds(dropped)).isTrue();
+
+    shop.apply(new CatalogRecord.Dropped("dropped"));
+    shop.apply(new CatalogRecord.Dropped("shop"));
+    failAfterCopyingTheFileOf(to, "new");
+
+    assertThat(to.holds(dropped)).isFalse();
+    assertThat(positionOfWhole(to)).isEqualTo(position);
+    Backup.take(shop, shop.store, to, 3, _ -> fail("a file was copied again"));
+  }
+
+  private StoredObject failAfterCopyingTheFileOf(BackupLocation to, String name)
+      throws IOException {
+    shop.create(name);
+    Content upload = shop.upload(name);
+    var rows = new Content(upload.shards(), 3, 1, upload.rows(), List.of());
+    shop.save(name, new Change.Seal(List.of(rows)));
+    LongConsumer fails =
+        _ -> {
+          throw new IllegalStateException("full");
+        };
+    assertThatThrownBy(() -> Backup.take(shop, shop.store, to, 2, fails))
+        .hasMessageContaining("full");
+    return upload.rows();
   }
 
   @Test

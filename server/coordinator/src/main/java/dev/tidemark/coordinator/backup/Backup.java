@@ -133,11 +133,15 @@ public final class Backup {
     for (int pass = 0; pass < MAX_PASSES; pass++) {
       CatalogImage image = pass == 0 ? first : catalog.image();
       Collection<List<CollectionState>> all = families(image);
+      requireNoNamesake(all);
       List<List<CollectionState>> left =
           all.stream().filter(family -> !copied.containsKey(idOf(family))).toList();
       List<CollectionState> states = left.stream().flatMap(List::stream).toList();
       checkNoneIsLost(states, gone);
       List<StoredObject> wanted = missing(states);
+      if (pass == 0) {
+        update.deleteLeftovers(wanted);
+      }
       try (var _ = pass == 0 ? null : new FileHold(catalog, wanted)) {
         gone = Set.copyOf(Transfers.run(wanted, this::fetch));
       }
@@ -156,6 +160,23 @@ public final class Backup {
     }
     throw new IOException(
         "objects were deleted before they could be copied, again and again; run this when no other backup runs, and the coordinators keep their leader");
+  }
+
+  /**
+   * After a move's drop, an application may create the name again. A backup of that empty
+   * collection would erase the only copy of the one that is moving ({@code BackupUpdateTest}).
+   */
+  private void requireNoNamesake(Collection<List<CollectionState>> live) {
+    if (only == null || update.previous().isEmpty()) {
+      return;
+    }
+    long held = idOf(families(update.previous().get().catalog()).iterator().next());
+    if (held != idOf(live.iterator().next())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "that location holds the backup of an earlier collection %s, which this would erase. Back up to another location"
+              .formatted(only));
+    }
   }
 
   private CatalogImage withCopies(CatalogImage last, Collection<List<CollectionState>> all) {

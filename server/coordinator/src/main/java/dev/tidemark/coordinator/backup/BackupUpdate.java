@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * One run's writing of a backup. The manifest comes last, so the location holds the previous
@@ -79,6 +80,23 @@ final class BackupUpdate {
 
   Optional<Manifest> previous() {
     return previous;
+  }
+
+  /**
+   * Deletes what failed runs left and this one has no use for, which could otherwise keep the disk
+   * full for good. Without a lock those files may be another run's, and stay until a commit.
+   */
+  void deleteLeftovers(List<StoredObject> wanted) throws IOException {
+    if (!volume.hasLock()) {
+      return;
+    }
+    var leftovers = new HashSet<>(before.keySet());
+    Stream.concat(wanted.stream(), previous.stream().flatMap(it -> it.objects().stream()))
+        .flatMap(it -> Stream.of(BackupLocation.key(it), BackupLocation.spareKey(it)))
+        .forEach(leftovers::remove);
+    volume.delete(List.copyOf(leftovers));
+    known.removeAll(leftovers);
+    before.keySet().removeAll(leftovers);
   }
 
   boolean holds(StoredObject object) {

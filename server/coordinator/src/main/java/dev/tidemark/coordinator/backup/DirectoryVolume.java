@@ -102,6 +102,11 @@ record DirectoryVolume(Path root) implements Volume {
   }
 
   @Override
+  public boolean hasLock() {
+    return true;
+  }
+
+  @Override
   public Closeable beginWriting() throws IOException {
     return new DirectoryLock(root);
   }

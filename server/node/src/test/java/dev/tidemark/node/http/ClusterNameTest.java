@@ -1,10 +1,10 @@
 package dev.tidemark.node.http;
-import dev.tidemark.core.protocol.Coordinators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

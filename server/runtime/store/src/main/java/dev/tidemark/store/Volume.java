@@ -50,7 +50,11 @@ public interface Volume extends Closeable {
 
   void delete(List<String> keys) throws IOException;
 
-  /** Readies it for one writer. Another is refused until this is closed, where locks exist. */
+  default boolean hasLock() {
+    return false;
+  }
+
+  /** Readies it for one writer. If it {@link #hasLock}, another is refused until this is closed. */
   Closeable beginWriting() throws IOException;
 
   /** Whether a file begins with the object's bytes. It reads them all. */
