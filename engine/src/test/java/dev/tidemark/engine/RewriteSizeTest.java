@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.SearchRequest;
@@ -49,8 +50,7 @@ class RewriteSizeTest extends EditingTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1_700_000_000_000L, Long.MAX_VALUE - 2_000})
   void revisionsOfDeletesCostTheOtherRowsNothing(long revision) throws IOException {
-    shelf.close();
-    shelf = new Shelf(shelf.engine.atLevel(FeatureLevels.SECOND), shelf.rules, folder);
+    finalizeUpgrade();
     write(lines(2_000, "'rev':1"));
     compactAll();
     long before = length();
@@ -123,16 +123,59 @@ class RewriteSizeTest extends EditingTest {
     return sealed;
   }
 
-  @Test
-  @KnownBug(id = "MEM-17", fails = "a segment of 0.4.0")
-  void norOfThoseThatWereStoredWithoutRoom() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {700, 70_000, 1L << 40})
+  void norOfThoseThatWereStoredWithoutRoom(long epoch) throws IOException {
     sealAs040();
     long before = length();
-    inEpoch(700);
+
+    inEpoch(epoch);
     deleteEvery(100);
+    finalizeUpgrade();
     compactAll();
 
     assertThat(length()).as("a segment of 0.4.0").isLessThanOrEqualTo(before);
+    write("{'id':'100','_revision':0}", "{'id':'101','_delete':true,'_revision':0}");
+    assertThat(total()).as("after older writes").isEqualTo(1_980);
+  }
+
+  @Test
+  void deletesWithRevisionsTakeLessThanTheSmallPlainRowsThatTheyDelete() throws IOException {
+    finalizeUpgrade();
+    write(each(n -> "'rev':" + n));
+    compactAll();
+    long before = length();
+
+    write(each(n -> "'_delete':true,'_revision':" + (1_700_000_000_000L + 7 * n)));
+    compactAll();
+
+    assertThat(length()).isLessThan(before);
+    write(each(n -> "'_revision':" + (1_700_000_000_000L + 7 * n + (n % 2 == 0 ? 1 : -1))));
+    assertThat(total()).as("after older and newer writes").isEqualTo(1_000);
+  }
+
+  @Test
+  @KnownBug(id = "WAKE-4", fails = "deleted rows that had no values")
+  void evenIfThoseHadNothingButIds() throws IOException {
+    finalizeUpgrade();
+    write(IntStream.range(0, 2_000).mapToObj("{'id':'%d'}"::formatted).toArray(String[]::new));
+    compactAll();
+    long before = length();
+
+    write(each(n -> "'_delete':true,'_revision':" + (1_700_000_000_000L + 7 * n)));
+    compactAll();
+
+    assertThat(length()).as("deleted rows that had no values").isLessThanOrEqualTo(before);
+  }
+
+  private static String[] each(IntFunction<String> fields) {
+    return IntStream.range(0, 2_000)
+        .mapToObj(n -> "{'id':'%d',%s}".formatted(n, fields.apply(n)))
+        .toArray(String[]::new);
+  }
+
+  private void finalizeUpgrade() {
+    shelf.engine = shelf.engine.atLevel(FeatureLevels.SECOND);
   }
 
   @Test

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One collection without a cluster: its store, its current pieces and its open objects. */
 final class Shelf implements AutoCloseable {
-  final Engine engine;
+  Engine engine;
   final List<Piece> pieces = new ArrayList<>();
   BuildRules rules;
 

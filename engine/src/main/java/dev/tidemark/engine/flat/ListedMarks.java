@@ -15,20 +15,9 @@ import java.util.stream.Stream;
  * delete with a revision made a segment of small rows a quarter larger, and a full node could not
  * be emptied ({@code RewriteSizeTest}).
  *
- * <p>After their count come their rows, kinds, revisions and epochs: of each the least, and then
- * how far each is above that.
+ * <p>After their count come their rows, kinds, revisions and epochs, each as {@link Offsets}.
  */
 final class ListedMarks {
-  private record Offsets(long least, Numbers above) {
-    static Offsets read(ByteBuffer bytes, int at) {
-      return new Offsets(bytes.getLong(at), Numbers.readWithWidth(bytes, at + Long.BYTES));
-    }
-
-    long get(int index) {
-      return least + above.getLong(index);
-    }
-  }
-
   private final int count;
   private final Offsets rows;
   private final Offsets kinds;
@@ -38,20 +27,25 @@ final class ListedMarks {
   ListedMarks(ByteBuffer bytes, int at) {
     count = bytes.getInt(at);
     rows = Offsets.read(bytes, at + Integer.BYTES);
-    kinds = Offsets.read(bytes, rows.above().end(count));
-    revisions = Offsets.read(bytes, kinds.above().end(count));
-    epochs = Offsets.read(bytes, revisions.above().end(count));
+    kinds = Offsets.read(bytes, rows.end(count));
+    revisions = Offsets.read(bytes, kinds.end(count));
+    epochs = Offsets.read(bytes, revisions.end(count));
   }
 
-  /** Whether some rows have marks, no row has steps, and most rows that have values are plain. */
+  /**
+   * Whether some rows have marks and none has steps, and either most rows that have values are
+   * plain, or all rows have marks and some are deleted.
+   */
   static boolean suit(List<SealedRow> rows) {
-    return rows.stream().anyMatch(ListedMarks::isMarked)
-        && rows.stream().allMatch(row -> row.steps().length == 0)
-        && rows.stream()
-                .filter(row -> !row.isDelete())
-                .mapToInt(row -> isMarked(row) ? -1 : 1)
-                .sum()
-            > 0;
+    if (rows.stream().noneMatch(ListedMarks::isMarked)
+        || rows.stream().anyMatch(row -> row.steps().length > 0)) {
+      return false;
+    }
+    int morePlain =
+        rows.stream().filter(row -> !row.isDelete()).mapToInt(row -> isMarked(row) ? -1 : 1).sum();
+    return morePlain > 0
+        || (rows.stream().allMatch(ListedMarks::isMarked)
+            && rows.stream().anyMatch(SealedRow::isDelete));
   }
 
   private static boolean isMarked(SealedRow row) {
@@ -66,32 +60,18 @@ final class ListedMarks {
             at -> rows.get(at).mark().kind().code(),
             at -> rows.get(at).mark().revision(),
             at -> rows.get(at).mark().epoch())
-        .forEach(number -> writeOffsets(out, Arrays.stream(marked).mapToLong(number).toArray()));
-  }
-
-  private static void writeOffsets(SpillOutput out, long[] numbers) {
-    long least = Arrays.stream(numbers).min().orElse(0);
-    out.writeLong(least);
-    Numbers.writeWithWidth(out, Arrays.stream(numbers).map(each -> each - least).toArray());
+        .forEach(number -> Offsets.write(out, Arrays.stream(marked).mapToLong(number).toArray()));
   }
 
   int end() {
-    return epochs.above().end(count);
+    return epochs.end(count);
   }
 
   RowMark mark(int row) {
-    int low = 0;
-    for (int high = count; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (rows.get(middle) < row) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low == count || rows.get(low) != row
+    int at = rows.indexOf(row, count);
+    return at < 0
         ? RowMark.PLAIN
         : new RowMark(
-            RowMark.Kind.ofCode((int) kinds.get(low)), revisions.get(low), epochs.get(low));
+            RowMark.Kind.ofCode((int) kinds.get(at)), revisions.get(at), epochs.get(at));
   }
 }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * searches them {@link #under} its layers.
  */
 final class RowsObject implements RowTable {
+  /** In the place of the seal numbers' width, from format 7 on. */
+  static final byte SEALS_AS_OFFSETS = -2;
+
   private static final int BYTES_PER_KEPT_READER = 2 << 10;
   private static final int MOST_KEPT_READERS = 24;
 
@@ -34,7 +37,7 @@ final class RowsObject implements RowTable {
   private final RowsHeader header;
   private final int size;
   private final int[] starts;
-  private final Numbers seals;
+  private final Offsets seals;
   private final Strings ids;
 
   /** Format 2 has each row's JSON, and no more. */
@@ -73,7 +76,10 @@ final class RowsObject implements RowTable {
       starts = header.starts();
       size = starts[starts.length - 1];
       Part first = partAt(header.length());
-      seals = Numbers.readWithWidth(first.bytes(), first.at());
+      seals =
+          first.bytes().get(first.at()) == SEALS_AS_OFFSETS
+              ? Offsets.read(first.bytes(), first.at() + 1)
+              : new Offsets(0, Numbers.readWithWidth(first.bytes(), first.at()), null);
       ids = new Strings(first.bytes(), seals.end(size));
       boolean old = header.format() == RowsHeader.FORMAT_2;
       json = old ? partAt(header.lastPartAt(0)).strings() : null;
@@ -300,12 +306,12 @@ final class RowsObject implements RowTable {
 
   @Override
   public long seal(int row) {
-    return seals.getLong(row);
+    return seals.get(row);
   }
 
   /** Whether it has the room that {@link RowsWriter} keeps for rows with revisions. */
   boolean isRoomy() {
-    return seals.isRoomy() && marks != null && marks.hasRoomyEpochs();
+    return seals.above().isRoomy() && marks != null && marks.hasRoomyEpochs();
   }
 
   @Override

@@ -53,7 +53,6 @@ final class RowsWriter {
     for (int shard = 1; shard < starts.length; shard++) {
       starts[shard] += starts[shard - 1];
     }
-    parts.add(this::writeSealsAndIds);
   }
 
   /**
@@ -74,7 +73,8 @@ final class RowsWriter {
   static ByteBuffer write(
       CollectionSpec spec, List<SealedRow> rows, boolean mayListMarks, Scratch scratch) {
     var writer = new RowsWriter(spec, rows, true);
-    boolean listed = mayListMarks && !writer.roomy && ListedMarks.suit(rows);
+    boolean needsRoom = writer.roomy && !rows.stream().allMatch(SealedRow::isDelete);
+    boolean listed = mayListMarks && !needsRoom && ListedMarks.suit(rows);
     return writer.writeParts(StoredMarks.repeatedIn(rows), listed, scratch);
   }
 
@@ -93,11 +93,12 @@ final class RowsWriter {
   }
 
   private ByteBuffer writeParts(@Nullable RepeatedSteps repeated, boolean listed, Scratch scratch) {
+    parts.add(out -> writeSealsAndIds(out, listed));
     for (int place = 0; place < spec.fields().size(); place++) {
       addField(place);
     }
     parts.add(this::writeShapes);
-    parts.add(out -> StoredMarks.write(out, rows, repeated, roomy, listed));
+    parts.add(out -> StoredMarks.write(out, rows, repeated, roomy && !listed, listed));
     parts.add(out -> IdFilter.write(out, rows, starts));
     if (listed) {
       return finish(scratch, RowsHeader.FORMAT_7);
@@ -119,6 +120,7 @@ final class RowsWriter {
   static ByteBuffer writeFormat2(CollectionSpec spec, List<SealedRow> rows) {
     InvalidObjectException.require(!quantizes(spec), "format 2 cannot hold a quantized field");
     var writer = new RowsWriter(spec, rows, false);
+    writer.parts.add(out -> writer.writeSealsAndIds(out, false));
     for (int place = 0; place < spec.fields().size(); place++) {
       int field = place;
       boolean text = spec.fields().get(place).type() == FieldType.TEXT;
@@ -145,7 +147,7 @@ final class RowsWriter {
         });
   }
 
-  private void writeSealsAndIds(SpillOutput out) {
+  private void writeSealsAndIds(SpillOutput out, boolean format7) {
     var seals = new long[rows.size()];
     var ids = new Strings.Writer(out);
     for (int at = 0; at < seals.length; at++) {
@@ -153,7 +155,12 @@ final class RowsWriter {
       seals[at] = row.seal();
       ids.add(new BytesRef(row.id()));
     }
-    Numbers.writeWithWidth(out, seals, roomy);
+    if (format7) {
+      out.writeByte(RowsObject.SEALS_AS_OFFSETS);
+      Offsets.write(out, seals);
+    } else {
+      Numbers.writeWithWidth(out, seals, roomy);
+    }
     ids.finish();
   }
 
