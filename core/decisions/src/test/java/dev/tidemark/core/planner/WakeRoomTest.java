@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -110,6 +111,25 @@ class WakeRoomTest {
       delete("sleeper", true, true);
     }
 
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Residency.class)
+  void smallDeletesOnAFullNodeNeedNeitherWorkerNorStore(Residency residency) {
+    rig.addNodes(1, 100 * MB);
+    rig.call(new Call.Create(onDemand(1, 1).withResidency(residency), 0));
+    for (long bytes = MB; bytes > 100; bytes /= 8) {
+      long each = bytes;
+      fill(() -> rig.write("sleeper", each));
+    }
+
+    for (int revised = 0; revised <= 10; revised++) {
+      var lines = List.of(new ShardLines(0, new byte[500], 10, 10, revised, 0));
+      rig.call(Call.Append.of(rig.state("sleeper").spec(), write(false), lines));
+    }
+
+    assertThat(rig.state("sleeper").tail().entries()).hasSize(11);
     assertThat(wakes("sleeper")).isTrue();
   }
 

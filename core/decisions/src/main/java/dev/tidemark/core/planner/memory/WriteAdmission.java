@@ -202,11 +202,11 @@ public final class WriteAdmission {
   }
 
   /** Keeps the room to wake with one more tail entry, if it needs any. False if there is none. */
-  public boolean keepsWakeRoomFor(TailEntry entry) {
+  public boolean keepsWakeRoomFor(TailEntry entry, Intake intake) {
     return !isOnDemand()
         || tryAdmit(
                 new Growth.Write(
-                    Intake.ROWS, shards -> footprint.tail().added(entry, shards), _ -> 0, _ -> 0))
+                    intake, shards -> footprint.tail().added(entry, shards), _ -> 0, _ -> 0))
             == null;
   }
 

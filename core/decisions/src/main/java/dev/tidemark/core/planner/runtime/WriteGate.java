@@ -106,8 +106,11 @@ public final class WriteGate {
       List<Content> lines = List.of(TailAdmission.asSegment(entry, _ -> entry.heapBytes()));
       remembering(new Refused(List.of(key), lines, intake), () -> quota.admit(List.of(key), lines));
     }
+    // Deletes that had to be built on a full node could not empty it while the store was down.
+    // Unbuilt, they get the first half of their room (WakeRoomTest).
+    Intake unbuilt = onlyDeletes ? Intake.TOMBSTONES : Intake.ROWS;
     if ((!onlyDeletes && quota.needsExactSize(() -> tail.chargeOf(entry)))
-        || !room.keepsWakeRoomFor(entry)) {
+        || !room.keepsWakeRoomFor(entry, unbuilt)) {
       return false;
     }
     if (last == null
@@ -117,7 +120,7 @@ public final class WriteGate {
     }
     List<Content> most = tail.asSegment(entry).stream().toList();
     if (most.isEmpty()
-        || ((onlyDeletes || collection.maySleep()) && room.lack(most, Intake.ROWS) != null)) {
+        || ((onlyDeletes || collection.maySleep()) && room.lack(most, unbuilt) != null)) {
       return false;
     }
     admit(List.of(key), most, onlyDeletes ? Intake.DELETES : Intake.ROWS);
