@@ -71,7 +71,6 @@ final class ListedMarks {
     int at = rows.indexOf(row, count);
     return at < 0
         ? RowMark.PLAIN
-        : new RowMark(
-            RowMark.Kind.ofCode((int) kinds.get(at)), revisions.get(at), epochs.get(at));
+        : new RowMark(RowMark.Kind.ofCode((int) kinds.get(at)), revisions.get(at), epochs.get(at));
   }
 }

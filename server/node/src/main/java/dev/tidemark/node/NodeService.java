@@ -14,6 +14,7 @@ import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.relay.BodyRelay;
+import dev.tidemark.node.relay.RowLookup;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.ClientSearch;
@@ -76,7 +77,10 @@ record NodeService(
 
   @Override
   public CompletableFuture<Long> submit(String collection, Submission change, Arrival arrival) {
-    return send(collection, arrival, token -> writes.submit(collection, change, token));
+    return send(
+        collection,
+        arrival,
+        token -> writes.submit(collection, change, token, new RowLookup(this::search)));
   }
 
   @Override

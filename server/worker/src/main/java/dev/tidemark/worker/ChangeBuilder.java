@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.engine.BuiltIndex;
@@ -7,8 +8,10 @@ import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.ObjectSource;
+import dev.tidemark.engine.RowTable;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SegmentBuilder;
+import dev.tidemark.engine.history.WriteStep;
 import dev.tidemark.engine.replay.CarriedRows;
 import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.BuildRules;
@@ -28,6 +31,7 @@ import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.RecentObjects;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +40,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -324,6 +329,28 @@ final class ChangeBuilder implements AutoCloseable {
           new SegmentBuilder(engine, rules).verify(change, current, source);
           return change;
         });
+  }
+
+  /** The ids that have a revision, among up to {@code count} rows of a seal. */
+  List<String> revisedIds(BuildRules rules, StoredObject rows, int from, int count)
+      throws IOException {
+    return fetcher.with(
+        List.of(rows),
+        source -> {
+          RowTable table = engine.readRows(rules.spec(), source.readIntact(rows));
+          return IntStream.range(from, table.size())
+              .limit(count)
+              .filter(row -> hasRevision(table, row))
+              .mapToObj(row -> new String(table.id(row), StandardCharsets.UTF_8))
+              .toList();
+        });
+  }
+
+  private static boolean hasRevision(RowTable table, int row) {
+    return Stream.concat(
+            Stream.of(table.mark(row)),
+            WriteStep.unpack(table.steps(row), 0).stream().map(WriteStep::mark))
+        .anyMatch(mark -> mark.revision() != Edit.NO_REVISION);
   }
 
   /** Checks only that the store really holds the objects of a change from outside. */

@@ -77,7 +77,9 @@ final class ExternalChanges {
     laps.ended(Stage.WAIT);
     Change change = request.change();
     long digest = Sha256.first64Bits(Cbor.write(change));
-    var write = new Call.Write(request.key(), digest, request.token(), request.source());
+    var write =
+        new Call.Write(
+            request.key(), digest, request.token(), request.source(), null, request.findsRows());
     var admit = new Call.Admit(request.collection(), write, 0, !(change instanceof Change.Seal));
     Call.Admitted admitted = catalog.call(admit);
     if (admitted.saved() != null) {
@@ -130,8 +132,18 @@ final class ExternalChanges {
     return fit;
   }
 
-  private void verify(BuildRules rules, Change change) throws IOException {
-    for (StoredObject object : change.objects()) {
+  WorkerProtocol.Ids revisedIds(WorkerProtocol.SegmentPage page) throws IOException {
+    BuildRules rules = catalog.call(new Call.Describe(page.collection()));
+    StoredObject rows = page.segment().rows();
+    rules.spec().requireBuiltIn();
+    requireOwn(rules, List.of(rows));
+    bounded(Stream.of(rows));
+    return new WorkerProtocol.Ids(
+        builder.revisedIds(rules, rows, page.from(), WorkerProtocol.SegmentPage.ROWS));
+  }
+
+  private static void requireOwn(BuildRules rules, List<StoredObject> objects) {
+    for (StoredObject object : objects) {
       if (object.inLog()) {
         throw new TidemarkException(
             ErrorCode.BAD_REQUEST, "a change's objects must be uploaded, and cannot be logged");
@@ -145,6 +157,10 @@ final class ExternalChanges {
                 + new FileName(rules.spec().id(), rules.uploadEpoch(), "UNIQUE"));
       }
     }
+  }
+
+  private void verify(BuildRules rules, Change change) throws IOException {
+    requireOwn(rules, change.objects());
     store.requireInUse();
     try {
       if (rules.spec().opaque()) {

@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.status.Stage;
 import dev.tidemark.wire.Failures;
@@ -13,6 +14,7 @@ import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -65,7 +67,8 @@ final class WriteService implements AutoCloseable {
         .serveWhileWanted(WorkerProtocol.SEAL, (caller, seal) -> seal(caller, seal, null))
         .receive(WorkerProtocol.PART, (caller, part) -> bodies.add(caller, part, wire.nowMs()))
         .serveWhileWanted(WorkerProtocol.SEAL_PARTS, this::sealParts)
-        .serve(WorkerProtocol.SUBMIT, (_, request) -> submit(request));
+        .serve(WorkerProtocol.SUBMIT, (_, request) -> submit(request))
+        .serve(WorkerProtocol.REVISED_IDS, (_, page) -> revisedIds(page));
   }
 
   void forgetAbandoned() {
@@ -112,6 +115,12 @@ final class WriteService implements AutoCloseable {
         () ->
             (bytes <= SMALL_BYTES ? small : large)
                 .run(request.collection(), bytes, () -> external.submit(request, laps)));
+  }
+
+  private CompletableFuture<WorkerProtocol.Ids> revisedIds(WorkerProtocol.SegmentPage page) {
+    long bytes = external.weigh(new Change.Seal(List.of(page.segment())));
+    return (bytes <= SMALL_BYTES ? small : large)
+        .run(page.collection(), bytes, () -> external.revisedIds(page));
   }
 
   private CompletableFuture<WorkerProtocol.Sealed> timed(

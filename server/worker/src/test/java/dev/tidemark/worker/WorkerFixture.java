@@ -141,7 +141,8 @@ abstract class WorkerFixture {
                     "change-" + change.hashCode(),
                     WriteToken.FIRST,
                     change,
-                    null),
+                    null,
+                    false),
                 PATIENCE_MS))
         .saved();
   }

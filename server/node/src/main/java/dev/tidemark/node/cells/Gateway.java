@@ -12,6 +12,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.cells.CellProtocol.Greeting;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.http.HttpService;
+import dev.tidemark.node.relay.RowLookup;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.ClientSearch;
 import dev.tidemark.node.search.Waiter;
@@ -98,7 +99,7 @@ public final class Gateway {
   private CompletableFuture<CellProtocol.Saved> submit(CellProtocol.Submit submit) {
     Home home = home(submit.cell(), submit.collection());
     return writes
-        .submit(submit.collection(), submit.change(), submit.token())
+        .submit(submit.collection(), submit.change(), submit.token(), new RowLookup(local::search))
         .thenApply(change -> new CellProtocol.Saved(change, home));
   }
 

@@ -3,17 +3,13 @@ package dev.tidemark.node.http;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.Limits;
-import dev.tidemark.api.SearchRequest;
-import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.node.search.ClientSearch;
+import dev.tidemark.node.relay.RowLookup;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +77,7 @@ record RevisedDeletes(HttpService service) {
 
   /** Whether these are all deletes, not all plain, and each that has a revision has a row. */
   private boolean findsRows(String collection, byte[] body) {
+    var rows = new RowLookup(service::search);
     var ids = new HashSet<String>();
     boolean edits = false;
     try (MappingIterator<Line> lines = LINES.readValues(body)) {
@@ -91,19 +88,13 @@ record RevisedDeletes(HttpService service) {
         }
         edits |= line.revision() != null || line.condition() != null;
         if (line.revision() != null && ids.add(line.id()) && ids.size() == Limits.MAX_IDS) {
-          if (!allExist(collection, ids)) {
+          if (!rows.allExist(collection, ids)) {
             return false;
           }
           ids.clear();
         }
       }
     }
-    return edits && (ids.isEmpty() || allExist(collection, ids));
-  }
-
-  private boolean allExist(String collection, Set<String> ids) {
-    SearchRequest count = SearchRequest.builder().ids(List.copyOf(ids)).limit(0).build();
-    byte[] reply = service.search(new ClientSearch(collection, count, 0, () -> false)).join();
-    return Json.readReply(reply, SearchResponse.class).total() == ids.size();
+    return edits && (ids.isEmpty() || rows.allExist(collection, ids));
   }
 }

@@ -6,11 +6,14 @@ import dev.tidemark.core.entry.PeerHealth;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.wire.Connection;
+import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.TraceNotes;
@@ -21,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -137,7 +141,12 @@ public final class WriteRelay {
         () -> bulk.call(WorkerProtocol.SEAL, seal, TIMEOUT_MS));
   }
 
-  public CompletableFuture<Long> submit(String collection, Submission change, WriteToken token) {
+  /**
+   * Deletes with revisions that a quota or a full node refuses get a second attempt if their rows
+   * exist, as the same lines would ({@code QuotaDeletesTest}).
+   */
+  public CompletableFuture<Long> submit(
+      String collection, Submission change, WriteToken token, RowLookup rows) {
     ChangeRequest request = change.request();
     var external =
         new WorkerProtocol.External(
@@ -146,13 +155,60 @@ public final class WriteRelay {
             change.key(),
             token,
             request.change(),
-            change.source());
-    long bytes = request.change().objects().stream().mapToLong(StoredObject::length).sum();
+            change.source(),
+            false);
+    return submit(external)
+        .exceptionallyCompose(
+            failure ->
+                Failures.unwrap(failure) instanceof TidemarkException why
+                        && (why.code() == ErrorCode.NO_ROOM || why.code() == ErrorCode.OVER_QUOTA)
+                    ? CompletableFuture.supplyAsync(
+                        () -> submitAgain(external, rows, why), Thread::startVirtualThread)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private long submitAgain(
+      WorkerProtocol.External external, RowLookup rows, TidemarkException refusal) {
+    try {
+      if (!findsRows(external, rows)) {
+        throw refusal;
+      }
+    } catch (CompletionException | TidemarkException _) {
+      throw refusal; // It is retryable, and so stands if the rows cannot be sought now.
+    }
+    return Failures.await(submit(external.findingRows()));
+  }
+
+  /** Whether it has only deletes, not all plain, and each that has a revision has a row. */
+  private boolean findsRows(WorkerProtocol.External external, RowLookup rows) {
+    List<String> all = directory.workers();
+    if (all.isEmpty()
+        || !(external.change() instanceof Change.Seal seal)
+        || seal.segments().stream().anyMatch(it -> it.deleteCount() < it.rowCount())
+        || seal.segments().stream().allMatch(it -> it.editCount() == 0)) {
+      return false;
+    }
+    String worker = all.get(ThreadLocalRandom.current().nextInt(all.size()));
+    for (Content segment : seal.segments()) {
+      for (long from = 0; from < segment.rowCount(); from += WorkerProtocol.SegmentPage.ROWS) {
+        var page = new WorkerProtocol.SegmentPage(external.collection(), segment, (int) from);
+        List<String> ids =
+            wire.call(worker, WorkerProtocol.REVISED_IDS, page, TIMEOUT_MS).join().ids();
+        if (!rows.allExist(external.collection(), ids)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private CompletableFuture<Long> submit(WorkerProtocol.External external) {
+    long bytes = external.change().objects().stream().mapToLong(StoredObject::length).sum();
     // The worker reads every byte back.
     long timeoutMs = TIMEOUT_MS + Math.clamp(bytes / BYTES_PER_MS, 0, Integer.MAX_VALUE);
     return save(
         worker -> wire.call(worker, WorkerProtocol.SUBMIT, external, timeoutMs),
-        new Received(collection, 0, 0),
+        new Received(external.collection(), 0, 0),
         ThreadLocalRandom.current().nextInt(),
         HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS));
   }

@@ -2,8 +2,10 @@ package dev.tidemark.wire;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.WriteToken;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What query nodes ask of workers. */
@@ -25,6 +27,13 @@ public final class WorkerProtocol {
   /** Verifies the objects that a user's pipeline built, and submits its change. */
   public static final Method<External, Sealed> SUBMIT =
       Method.of(21, External.class, Sealed.class).asWatched();
+
+  /**
+   * Reads the ids in a pipeline's segment, for a node to seek their rows. A worker of 0.6.0 refuses
+   * it.
+   */
+  public static final Method<SegmentPage, Ids> REVISED_IDS =
+      Method.of(38, SegmentPage.class, Ids.class).asWatched();
 
   /** Any answer shows that a worker is neither paused nor cut off. */
   public static final Method<Boolean, Boolean> PING = Method.of(28, Boolean.class, Boolean.class);
@@ -49,6 +58,7 @@ public final class WorkerProtocol {
    * A change whose objects are already in the store.
    *
    * @param key as in {@link Seal}
+   * @param findsRows as in {@link Call.Write}
    */
   public record External(
       String collection,
@@ -56,7 +66,20 @@ public final class WorkerProtocol {
       String key,
       WriteToken token,
       Change change,
-      @Nullable SourcePosition source) {}
+      @Nullable SourcePosition source,
+      boolean findsRows) {
+    public External findingRows() {
+      return new External(collection, collectionId, key, token, change, source, true);
+    }
+  }
+
+  /** Up to {@link #ROWS} rows of a segment, from row {@code from} on. */
+  public record SegmentPage(String collection, Content segment, int from) {
+    public static final int ROWS = 8_000;
+  }
+
+  /** The ids of those rows that have a revision. */
+  public record Ids(List<String> ids) {}
 
   /**
    * A saved write.
