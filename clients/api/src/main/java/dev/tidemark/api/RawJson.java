@@ -53,9 +53,21 @@ public final class RawJson {
   /** The value at which a parser of {@code source} stands, which it leaves at that value's end. */
   static RawJson cutOut(byte[] source, JsonParser in) {
     int from = (int) in.currentTokenLocation().getByteOffset();
+    if (in.hasToken(JsonToken.VALUE_STRING)) {
+      return new RawJson(Arrays.copyOfRange(source, from, endOfString(source, from)));
+    }
     in.skipChildren().finishToken();
     return new RawJson(
         Arrays.copyOfRange(source, from, (int) in.currentLocation().getByteOffset()));
+  }
+
+  /** The parser would decode it to find this, in four times its bytes. It checks it as it skips. */
+  private static int endOfString(byte[] source, int quote) {
+    int at = quote + 1;
+    while (at < source.length && source[at] != '"') {
+      at += source[at] == '\\' ? 2 : 1;
+    }
+    return at + 1;
   }
 
   @Override
@@ -91,7 +103,7 @@ public final class RawJson {
         return new RawJson(in.getBinaryValue());
       }
       if (context.getAttribute(SOURCE) instanceof byte[] source
-          && in.currentToken().isStructStart()) {
+          && (in.currentToken().isStructStart() || in.hasToken(JsonToken.VALUE_STRING))) {
         return cutOut(source, in);
       }
       var bytes = new ByteArrayOutputStream(256);
