@@ -12,6 +12,11 @@
 
 **Test.** `SupervisedEngineTest.aReplyPastTheLimitFailsOnlyItsCall` and `ProcessEngineTest.thePartialsOfUnansweredMergesAreBounded`. The node now peaks at 301 MiB.
 
-**Still open.** With 64 queries for 30 MiB each at once, the entry peaked at 663, 709 and 740 MiB in three runs. Other nodes' replies are decoded before they are counted, which may be the rest.
+**The rest.** With 64 queries for 30 MiB each at once, the entry still peaked at 663 to 740 MiB on two nodes. There were two causes.
 
-`LargeResultsTest` sends such a flood, and is expected to fail.
+- A result that is one string was decoded and encoded again, which allocated 329 MiB for 30. It is now cut out of its line, as other results were. That alone gave 644 to 693 MiB, which looked like enough, but on five nodes the entry took 1,056.
+- Each connection buffered a whole reply before anything counted it. A search's reply of over 64 KiB now takes its room at the entry once its header has come, and is skipped unread if there is none (`FrameDecoder`). So is any large reply whose call has ended.
+
+The fullest of five nodes then peaked at 536, 577 and 617 MiB in three runs. The cost is that a reply holds its room while it arrives, so a flood gets its 429s a little sooner.
+
+`LargeResultsTest` sends that flood, and now has five nodes in place of two. `SupervisedEngineTest.aLargeResultIsCopiedButNotDecoded` failed before, and `WireTest` has the skipping.

@@ -47,7 +47,6 @@ class LargeResultsTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  @KnownBug(id = "OWN-6", fails = "within its memory", race = true)
   void eachNodeStaysWithinItsBudgetAndItsOverhead() throws IOException {
     String engine =
         "--engine=large='%s' -Xmx64m -cp '%s' '%s'"
@@ -57,13 +56,13 @@ class LargeResultsTest {
                 Engine.class.getName());
     try (LocalCluster cluster =
             Clusters.named("large-results")
-                .nodes(2)
+                .nodes(5)
                 .memory(64 << 20)
                 .jvmFlags(Role.NODE, "-Xmx2g")
                 .arguments(Role.NODE, engine)
                 .start();
         TidemarkClient client = Clusters.client(cluster)) {
-      client.admin().create("shop", CreateRequest.opaque(1, 2, "large", Map.of()));
+      client.admin().create("shop", CreateRequest.opaque(1, 5, "large", Map.of()));
       Eventually.settled(client, "shop");
       var http = new Http(cluster.url());
       try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {

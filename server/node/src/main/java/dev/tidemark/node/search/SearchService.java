@@ -1,5 +1,6 @@
 package dev.tidemark.node.search;
 
+import java.util.function.LongConsumer;
 import dev.tidemark.api.EngineAnswer;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.Json;
@@ -192,6 +193,7 @@ public final class SearchService {
     private volatile boolean mayFitInSteps;
 
     private final AtomicLong roundBytes = new AtomicLong();
+    private final AtomicLong arrivingBytes = new AtomicLong();
 
     /** Ends with the search, or once the replies so far are of no more use. */
     private volatile CompletableFuture<Void> round = new CompletableFuture<>();
@@ -354,15 +356,36 @@ public final class SearchService {
 
     private void received(ShardRequest<ShardResult> ask, ShardServer.Reply reply) {
       long bytes = heapBytes(reply.parts());
-      boolean fitAlone = ReplyMemory.fitAlone(roundBytes.addAndGet(bytes));
+      roundBytes.addAndGet(bytes);
       if (inSteps || replies.hold(collection, bytes, round)) {
         ask.answered(reply.parts(), reply.backlog());
-      } else if (fitAlone || request instanceof EngineQuery) {
-        ask.failed(tooManyLarge());
       } else {
-        mayFitInSteps = true;
-        ask.failed(new TidemarkException(ErrorCode.TOO_LARGE, "its parts do not fit in one pass"));
+        ask.failed(noRoom());
       }
+    }
+
+    private TidemarkException noRoom() {
+      if (ReplyMemory.fitAlone(roundBytes.get() + arrivingBytes.get()) || request instanceof EngineQuery) {
+        return tooManyLarge();
+      }
+      mayFitInSteps = true;
+      return new TidemarkException(ErrorCode.TOO_LARGE, "its parts do not fit in one pass");
+    }
+
+    /** A large reply has its room from its first bytes on. */
+    private CompletableFuture<ShardServer.Reply> call(NodeInfo node, ShardServer.Request message) {
+      var arrived = new CompletableFuture<Void>();
+      LongConsumer takeRoom =
+          bytes -> {
+            if (!inSteps && !replies.hold(collection, bytes, arrived)) {
+              roundBytes.addAndGet(bytes);
+throw noRoom();
+            }
+            arrivingBytes.addAndGet(bytes);
+            var _ = arrived.thenRun(() -> arrivingBytes.addAndGet(-bytes));
+          };
+      return wire.call(node.address(), ShardServer.SEARCH.admittedBy(takeRoom), message, message.timeoutMs())
+          .whenComplete((_, _) -> arrived.complete(null));
     }
 
     private static long heapBytes(List<Part<ShardResult>> parts) {
@@ -406,7 +429,7 @@ public final class SearchService {
               loosenings,
               leftMs,
               verified);
-      return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
+      return call(node, message);
     }
 
     @Override

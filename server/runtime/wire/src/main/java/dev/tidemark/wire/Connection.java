@@ -310,6 +310,10 @@ public final class Connection {
     }
   }
 
+  boolean admitsReply(int number, long bytes) {
+    return pending.admits(number, bytes);
+  }
+
   void received(byte kind, int id, int number, ByteBuf payload) {
     switch (kind) {
       case Frame.MESSAGE -> {

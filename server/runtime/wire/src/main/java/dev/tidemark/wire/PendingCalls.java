@@ -84,6 +84,21 @@ final class PendingCalls {
         .forEach(number -> connection.postAbout(Frame.REMINDER, number));
   }
 
+  /** Whether a call still waits, and has room for a reply of so many bytes. */
+  boolean admits(int number, long bytes) {
+    Pending<?> call = calls.get(number);
+    if (call == null) {
+      return false;
+    }
+    try {
+      call.method().admission().accept(bytes);
+      return true;
+    } catch (TidemarkException noRoom) {
+      fail(number, noRoom);
+      return false;
+    }
+  }
+
   void complete(int number, ByteBuf payload) {
     settle(number, call -> call.complete(payload));
   }

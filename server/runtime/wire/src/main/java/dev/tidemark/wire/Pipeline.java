@@ -37,8 +37,7 @@ final class Pipeline extends SimpleChannelInboundHandler<ByteBuf> {
         .pipeline()
         .addLast(
             new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
-            new LengthFieldBasedFrameDecoder(
-                Frame.MAX_BYTES, 0, Frame.LENGTH_BYTES, 0, Frame.LENGTH_BYTES),
+            new FrameDecoder(connection),
             new Pipeline(connection, faults));
   }
 

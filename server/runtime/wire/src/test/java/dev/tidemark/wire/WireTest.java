@@ -86,6 +86,25 @@ class WireTest {
   }
 
   @Test
+  void aLargeReplyWithoutRoomIsSkippedAndTheNextIsRead() {
+    String address =
+        server.listen(ANY_PORT, new Handlers().serve(ECHO, (_, bytes) -> completedFuture(bytes)));
+    Connection connection = client.connection(address);
+    byte[] bytes = new byte[3 << 20];
+    new SplittableRandom(1).nextBytes(bytes);
+    var asked = new LinkedBlockingQueue<Long>();
+    Method<byte[], byte[]> roomless = ECHO.admittedBy(_ -> { throw new TidemarkException(ErrorCode.OVERLOADED, "no room"); });
+
+    var before = connection.call(ECHO.admittedBy(asked::add), bytes, PATIENCE_MS);
+    var skipped = connection.call(roomless, bytes, PATIENCE_MS);
+    var after = connection.call(ECHO.admittedBy(asked::add), bytes, PATIENCE_MS);
+
+    assertRefused(skipped, ErrorCode.OVERLOADED, "no room");
+    assertThat(List.of(before, after)).allMatch(reply -> Arrays.equals(reply.join(), bytes));
+    assertThat(asked).hasSize(2).allMatch(size -> size > 2 << 20 && size <= bytes.length);
+  }
+
+  @Test
   void aRefusalKeepsItsCodeAndABugStaysPrivate() {
     String address =
         server.listen(
