@@ -8,4 +8,4 @@
 
 **Fix.** A merge is weighed with the ranges that its answer will have, so a large one waits for the few threads that may take much heap. A bound that would need over 24 zeros or decimals is labelled with an exponent, as in `1.7E+301`.
 
-**Test.** `LargeAnswersTest.aRangesLabelIsAboutAsLongAsItsBounds`, which failed before.
+**Test.** `LargeAnswersTest.aRangesLabelIsAboutAsLongAsItsBounds`, which failed before. `RangeFacetsTest` fails without the weighing.

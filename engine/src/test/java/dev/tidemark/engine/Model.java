@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import static java.util.stream.Collectors.toSet;
 import dev.tidemark.api.Boost;
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.Edit;
@@ -170,7 +171,7 @@ final class Model {
   private static boolean matches(Row row, SearchRequest request) {
     boolean sought =
         (request.vector() == null || isNear(row, request))
-            && words(request.text()).stream().allMatch(word -> weight(row, word) > 0);
+            && words(request.text()).stream().allMatch(word -> weight(row, word, request) > 0);
     return (sought || request.promote().contains(row.id()))
         && (request.ids() == null || request.ids().contains(row.id()))
         && passes(row, Filter.allOf(request.scope()))
@@ -180,12 +181,12 @@ final class Model {
   /** With the phrases and the excluded words. */
   static boolean passesFilters(Row row, SearchRequest request) {
     return passes(row, Filter.allOf(request.filter()))
-        && request.phrases().stream().allMatch(it -> it.isEmpty() || has(row, it, request))
-        && request.without().stream().allMatch(it -> it.isEmpty() || !has(row, it, request));
+        && request.phrases().stream().allMatch(it -> it.isBlank() || has(row, it, request))
+        && request.without().stream().allMatch(it -> it.isBlank() || !has(row, it, request));
   }
 
   static Set<String> searched(SearchRequest request) {
-    return request.weights().isEmpty() ? Set.of("title", "notes") : request.weights().keySet();
+    return request.weights().isEmpty() ? Set.of("title", "notes") : request.weights().keySet().stream().filter(field -> request.weights().get(field) > 0).collect(toSet());
   }
 
   private static boolean has(Row row, String phrase, SearchRequest request) {
@@ -254,14 +255,14 @@ final class Model {
     if (request.vector() != null) {
       float[] a = request.vector().values();
       float[] b = (float[]) row.values().get(request.vector().field());
-      return (float) (dot(a, b) / Math.sqrt(dot(a, a)) / Math.sqrt(dot(b, b)));
+      return b == null ? 0 : (float) (dot(a, b) / Math.sqrt(dot(a, a)) / Math.sqrt(dot(b, b)));
     }
     double product = 1;
     for (Boost boost : request.boost()) {
       double lift = boost.weight() * share(row, boost);
       product *= (float) (lift >= 0 ? 1 + lift : 1 / (1 - lift));
     }
-    long sum = words(request.text()).stream().distinct().mapToLong(w -> weight(row, w)).sum();
+    long sum = words(request.text()).stream().distinct().mapToLong(w -> weight(row, w, request)).sum();
     boolean byBoostAlone = !request.boost().isEmpty() && words(request.text()).isEmpty();
     return (byBoostAlone ? 1 : (float) (sum / 1000.0)) * (float) product;
   }
@@ -279,9 +280,9 @@ final class Model {
     return Math.signum(value) * StrictMath.log10(1 + Math.abs(value)) / 4;
   }
 
-  private static long weight(Row row, String word) {
+  private static long weight(Row row, String word, SearchRequest request) {
     long sum = 0;
-    for (String field : List.of("title", "notes")) {
+    for (String field : searched(request)) {
       List<String> words =
           valuesOf(row, field).stream().flatMap(text -> words((String) text).stream()).toList();
       int count = Collections.frequency(words, word);
@@ -291,7 +292,7 @@ final class Model {
   }
 
   private static List<String> words(String text) {
-    return text == null || text.isEmpty() ? List.of() : List.of(text.split(" "));
+    return text == null || text.isBlank() ? List.of() : List.of(text.strip().split(" +"));
   }
 
   private static double dot(float[] a, float[] b) {

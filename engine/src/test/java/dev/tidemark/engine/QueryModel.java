@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import org.tartarus.snowball.ext.EnglishStemmer;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.analysis.Analysis;
@@ -16,8 +17,6 @@ import java.util.stream.Stream;
 
 /** Which rows a query settles on, the slow and obvious way, for plain lower-case words. */
 final class QueryModel {
-  private static final Analysis ENGLISH = Analysis.named("english_folded");
-
   private record Graded(Row row, int level, int rank) {}
 
   private final SearchRequest request;
@@ -113,7 +112,7 @@ final class QueryModel {
       return 3;
     }
     if ((unfinished && term.startsWith(word))
-        || (word.length() > 2 && ENGLISH.stem(term).equals(ENGLISH.stem(word)))) {
+        || (word.length() > 2 && stem(term).equals(stem(word)))) {
       return 2;
     }
     if (spelt[place] >= 10) {
@@ -127,7 +126,7 @@ final class QueryModel {
     List<String> forms =
         spelt[place] > 0
             ? List.of()
-            : Plurals.otherNumber(word).stream().filter(form -> form.length() >= 4).toList();
+            : otherNumber(word).filter(form -> form.length() >= 4).toList();
     boolean two =
         word.length() >= 8
             && term.charAt(0) == word.charAt(0)
@@ -142,7 +141,7 @@ final class QueryModel {
   }
 
   List<String> words() {
-    return List.of(request.query().split(" "));
+    return List.of(request.query().strip().split(" +"));
   }
 
   private int closest(Row row, int word) {
@@ -174,6 +173,22 @@ final class QueryModel {
   static List<?> valuesOf(Row row, String field) {
     Object value = row.values().get(field);
     return value == null ? List.of() : value instanceof List<?> items ? items : List.of(value);
+  }
+
+  private static String stem(String word) {
+    var stemmer = new EnglishStemmer();
+    stemmer.setCurrent(word);
+    stemmer.stem();
+    return stemmer.getCurrent();
+  }
+
+  /** The first of these endings that a word has gives way to each of those after it. */
+  private static Stream<String> otherNumber(String word) {
+    return Stream.of("ies,y,ie", "ves,f,fe,ve", "(o|[sxz]|[cs]h)es,$1,$1e", "([^s])s,$1", "(fe?),ves,$1s", "([^aeou])y,$1ies", "([sxz]|[cs]h),$1es", ",s")
+        .map(rule -> List.of(rule.split(",")))
+        .filter(rule -> word.matches(".*" + rule.getFirst()))
+        .limit(1)
+        .flatMap(rule -> rule.stream().skip(1).map(end -> word.replaceFirst(rule.getFirst() + "$", end)));
   }
 
   private static int edits(String a, String b) {

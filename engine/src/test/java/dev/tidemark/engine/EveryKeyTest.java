@@ -1,0 +1,207 @@
+package dev.tidemark.engine;
+import static java.util.Map.entry;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tidemark.api.Json;
+import dev.tidemark.model.ErrorCode;
+import java.util.TreeMap;
+import java.util.ArrayList;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.Sort;
+import dev.tidemark.api.Stats;
+import dev.tidemark.engine.search.SearchSteps;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.ShardSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Each key of a search meets each other, with blank and edge values. A search is refused only for a
+ * combination that the API rules out, and is otherwise answered as the models say.
+ */
+class EveryKeyTest extends ShelfTest {
+  private static final String FILTERS =
+      "[]|[{'any':[]}]|[{'all':[]}]|[{'field':'brand','in':[]}]|[{'field':'brand','gte':''}]"
+          + "|[{'field':'rev','gt':190}]|[{'not':{'field':'brand','eq':'oak'}}]"
+          + "|[{'field':'rev','lte':9223372036854775807}]";
+  private static final String PHRASES = "[]|['']|[' ']|['oak']|['red lamp','']|['absent']";
+  private static final String IDS = "[]|['absent']|['p7','p7']|['p9','p1','p2','p3','p4','p5','p6']";
+
+  /** The values of each key, parted by bars. */
+  private static final Map<String, String> KEYS =
+      new TreeMap<>(
+          Map.ofEntries(
+              entry("text", "''|' '|'oak'|' red  lamp '|'oak oak'|'absent'"),
+              entry("query", "''|' '|'o'|' red  lamp '|'chocolade gril'|'zzzz'|'oak zzzz'"),
+              entry("weights", "{}|{'title':1000,'brand':0}|{'brand':0.001}|{'title':1,'brand':2}"),
+              entry("boost", "[]|{'field':'rev'}|[{'filter':[],'weight':-1000}]"),
+              entry("filter", FILTERS),
+              entry("scope", FILTERS),
+              entry("phrases", PHRASES),
+              entry("without", PHRASES),
+              entry("ids", IDS),
+              entry("promote", IDS),
+              entry("sort", "[]|[{'field':'_score'}]|[{'field':'rev','order':'desc'}]|[{'field':'price'}]"
+                  + "|[{'field':'brand'},{'field':'_score'}]|[{'field':'_score'},{'field':'rev'}]"),
+              entry("facets", "[]|['brand','brand']|['price']|[{'field':'brand','prefix':''}]"
+                  + "|[{'field':'brand','count':'groups'}]"),
+              entry("facet_size", "1|10000"),
+              entry("stats", "[]|['rev','rev']|['price']"),
+              entry("group_by", "'brand'"),
+              entry("offset", "0|1|10000"),
+              entry("limit", "0|1|1000"),
+              entry("select", "[]|['id']|['rev','title']"),
+              entry("highlight", "true|false|[]|['brand']"),
+              entry("explain", "true"),
+              entry("pin", "true"),
+              entry("vector", Stream.of("", ",'min_similarity':-1", ",'min_similarity':1", ",'min_similarity':0.5", ",'nearest':1", ",'nearest':1000", ",'candidates':10000")
+                  .map(more -> "{'field':'look','values':[1,0,0,0]" + more + "}").collect(joining("|")))));
+
+  private final Model model = new Model();
+  private Slice slice;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void eachPairOfKeys(int seed) {
+    var random = new SplittableRandom(seed);
+    var samples = new ShopSamples(random, shelf.spec());
+    for (int size : new int[] {200, 60, 3}) {
+      List<Row> batch = samples.batch(size);
+      model.apply(batch);
+      shelf.seal(batch);
+    }
+    slice = shelf.slice();
+    var unmet = pairsOf(KEYS.keySet());
+    for (int n = 0; n < 1_000; n++) {
+      var drawn = new TreeMap<String, String>();
+      KEYS.forEach(
+          (key, all) -> {
+            String[] values = all.split("\\|", -1);
+            if (random.nextInt(key.equals("pin") ? 10 : 3) == 0) {
+              drawn.put(key, "'%s':%s".formatted(key, values[random.nextInt(values.length)]));
+            }
+          });
+      String json = ("{" + String.join(",", drawn.values()) + "}").replace('\'', '"');
+      if (isRuledOut(drawn.keySet(), json)) {
+        assertThatThrownBy(() -> parse(json), json).hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+      } else {
+        assertThatCode(() -> check(parse(json))).as(json).doesNotThrowAnyException();
+        unmet.removeAll(pairsOf(drawn.keySet()));
+      }
+    }
+    assertThat(unmet).containsExactlyInAnyOrder("query text", "pin vector", "group_by pin");
+  }
+
+  private SearchRequest parse(String json) {
+    return Json.read(json.getBytes(UTF_8), SearchRequest.class).check(shelf.spec());
+  }
+
+  private static Set<String> pairsOf(Set<String> keys) {
+    var pairs = new HashSet<String>();
+    keys.forEach(a -> keys.stream().filter(b -> a.compareTo(b) < 0).forEach(b -> pairs.add(a + " " + b)));
+    return pairs;
+  }
+
+  private static boolean isRuledOut(Set<String> keys, String json) {
+    boolean sortsByField = json.matches(".*\"sort\":\\[[^]]*\"field\":\"[a-z].*");
+    boolean boosts = json.matches(".*\"boost\":\\[?\\{.*");
+    return (keys.contains("text") && keys.contains("query"))
+        || (keys.contains("pin") && (keys.contains("vector") || keys.contains("group_by")))
+        || (json.contains("\"groups\"") && !keys.contains("group_by"))
+        || (keys.contains("vector") && !keys.contains("query") && (boosts || (sortsByField && !json.contains("min_similarity"))));
+  }
+
+  private void check(SearchRequest request) {
+    SearchResponse answer = shelf.search(slice, request);
+    assertThat(inSteps(request)).as("a shard at a time").isEqualTo(answer);
+
+    boolean loosens = request.query() != null && !request.query().isBlank();
+    SearchRequest plain = loosens ? asLookUp(request) : request;
+    Model.Answer expected = model.search(plain);
+    assertThat(answer.total()).as("total").isEqualTo(expected.total());
+    assertThat(answer.facets()).isEqualTo(expected.facets());
+    for (String field : request.stats()) {
+      assertThat(answer.stats().get(field)).isEqualTo(model.stats(plain, field));
+    }
+    assertThat(answer.groups()).isEqualTo(request.groupBy() == null ? null : (long) expected.all().size());
+
+    List<String> all = idsOf(shelf.search(slice, request.toBuilder().offset(0).limit(1_000).build()).hits());
+    boolean byScore = request.sort().isEmpty() || request.sort().stream().anyMatch(Sort::byScore);
+    if (byScore && (loosens || (request.text() != null && !request.weights().isEmpty()))) {
+      // The models do not know BM25 by the summary.
+      assertThat(all).hasSameSizeAs(expected.all()).doesNotHaveDuplicates();
+      assertThat(all).isSubsetOf(idsOf(model.search(plain.toBuilder().groupBy(null).facets(null).build()).all()));
+    } else {
+      assertThat(all).isEqualTo(idsOf(expected.all()));
+    }
+    assertThat(idsOf(answer.hits())).as("the page").isEqualTo(pageOf(all, request, 0));
+    if (answer.cursor() != null) {
+      SearchRequest next = request.toBuilder().offset(0).cursor(answer.cursor()).build();
+      assertThat(idsOf(shelf.search(slice, next).hits())).as("the next page").isEqualTo(pageOf(all, request, request.limit()));
+    }
+  }
+
+  /** The same search, with the ids that the models match in place of its query. */
+  private SearchRequest asLookUp(SearchRequest request) {
+    Map<String, Row> scoped =
+        model.rows().stream()
+            .filter(row -> Model.passes(row, Filter.allOf(request.scope())))
+            .collect(toMap(Row::id, row -> row));
+    HybridModel hybrid = request.vector() == null ? null : new HybridModel(request, scoped);
+    var ids = new ArrayList<String>(hybrid == null ? List.of() : hybrid.near());
+    ids.addAll(QueryModel.of(request, scoped.values(), !ids.isEmpty()).passing().keySet());
+    if (ids.isEmpty() && hybrid != null) {
+      ids.addAll(hybrid.lastResort());
+    }
+    ids.addAll(request.promote());
+    ids.removeIf(id -> request.ids() != null && !request.ids().contains(id));
+    return request.toBuilder().query(null).vector(null).ids(ids).build();
+  }
+
+  private SearchResponse inSteps(SearchRequest request) {
+    var steps = new SearchSteps(Query.compile(shelf.spec(), request), request, 0);
+    SearchResponse answer = null;
+    while (answer == null) {
+      Partial part = slice.search(steps.query(), ShardSet.of(steps.missing().first()), Shelf.noDeadline());
+      answer = steps.add(List.of(Partial.fromBytes(part.toBytes())), 1, 1);
+    }
+    return answer;
+  }
+
+  private static List<String> idsOf(List<Hit> hits) {
+    return hits.stream().map(Hit::id).toList();
+  }
+
+  private static List<String> pageOf(List<String> all, SearchRequest request, long skipped) {
+    return all.stream().skip(request.offset() + skipped).limit(request.limit()).toList();
+  }
+}
