@@ -21,6 +21,8 @@ Each node says which engines it runs, and placement passes over those that lack 
 
 **Still open.** The query ends two engines before it is refused, and each copy's twice if it hangs them or has them killed for memory. After one end it looks exactly like a search that was open at another call's crash, and the manual promises that one another copy. So the second end cannot be prevented while that promise stands. To refuse at once a query that was the only open call was weighed: a crash of the engine's own background work would then ban a popular query, and with one copy nothing else could answer it.
 
+A second model built that last option, and ran it on real nodes: a query that was the only open call at a crash went to no other copy. The poisoned query then ended one engine. But a sound query, whose engine was made to crash once for another reason, was refused while a healthy copy stood by. The node sees the same events in both cases, so it was taken out again. To repeat the query on the same node only, after its engine has restarted, would spare the other copy. A sound query would then wait for the whole reload, and usually time out. That was not built.
+
 **Tests.** `OwnEngineTest.aQueryThatKillsEnginesStopsBeingRunHoweverOftenItIsSent` counted 12 ends without the fix, and allows 4, since the news is not awaited. With the news it counted 2 in each of three runs. `aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs` got "is being replaced" for three minutes. `aQueryThatKillsOneEngineLeavesTheOtherCopyAlone` is expected to fail. `SuspectsTest` has the news, and `EnginePlacementTest` the placement, which failed without the fix.
 
 **Cost.** After an end, each query that was open runs once with no other beside it.

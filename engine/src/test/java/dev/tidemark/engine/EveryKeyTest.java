@@ -1,42 +1,32 @@
 package dev.tidemark.engine;
-import static java.util.Map.entry;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tidemark.api.Json;
-import dev.tidemark.model.ErrorCode;
-import java.util.TreeMap;
-import java.util.ArrayList;
+import static java.util.Map.entry;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tidemark.api.FacetCount;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Hit;
+import dev.tidemark.api.Json;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
-import dev.tidemark.api.Stats;
 import dev.tidemark.engine.search.SearchSteps;
-import dev.tidemark.model.BuildRules;
-import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -50,7 +40,8 @@ class EveryKeyTest extends ShelfTest {
           + "|[{'field':'rev','gt':190}]|[{'not':{'field':'brand','eq':'oak'}}]"
           + "|[{'field':'rev','lte':9223372036854775807}]";
   private static final String PHRASES = "[]|['']|[' ']|['oak']|['red lamp','']|['absent']";
-  private static final String IDS = "[]|['absent']|['p7','p7']|['p9','p1','p2','p3','p4','p5','p6']";
+  private static final String IDS =
+      "[]|['absent']|['p7','p7']|['p9','p1','p2','p3','p4','p5','p6']";
 
   /** The values of each key, parted by bars. */
   private static final Map<String, String> KEYS =
@@ -66,10 +57,14 @@ class EveryKeyTest extends ShelfTest {
               entry("without", PHRASES),
               entry("ids", IDS),
               entry("promote", IDS),
-              entry("sort", "[]|[{'field':'_score'}]|[{'field':'rev','order':'desc'}]|[{'field':'price'}]"
-                  + "|[{'field':'brand'},{'field':'_score'}]|[{'field':'_score'},{'field':'rev'}]"),
-              entry("facets", "[]|['brand','brand']|['price']|[{'field':'brand','prefix':''}]"
-                  + "|[{'field':'brand','count':'groups'}]"),
+              entry(
+                  "sort",
+                  "[]|[{'field':'_score'}]|[{'field':'rev','order':'desc'}]|[{'field':'price'}]"
+                      + "|[{'field':'brand'},{'field':'_score'}]|[{'field':'_score'},{'field':'rev'}]"),
+              entry(
+                  "facets",
+                  "[]|['brand','brand']|['price']|[{'field':'brand','prefix':''}]"
+                      + "|[{'field':'brand','count':'groups'}]"),
               entry("facet_size", "1|10000"),
               entry("stats", "[]|['rev','rev']|['price']"),
               entry("group_by", "'brand'"),
@@ -79,8 +74,18 @@ class EveryKeyTest extends ShelfTest {
               entry("highlight", "true|false|[]|['brand']"),
               entry("explain", "true"),
               entry("pin", "true"),
-              entry("vector", Stream.of("", ",'min_similarity':-1", ",'min_similarity':1", ",'min_similarity':0.5", ",'nearest':1", ",'nearest':1000", ",'candidates':10000")
-                  .map(more -> "{'field':'look','values':[1,0,0,0]" + more + "}").collect(joining("|")))));
+              entry(
+                  "vector",
+                  Stream.of(
+                          "",
+                          ",'min_similarity':-1",
+                          ",'min_similarity':1",
+                          ",'min_similarity':0.5",
+                          ",'nearest':1",
+                          ",'nearest':1000",
+                          ",'candidates':10000")
+                      .map(more -> "{'field':'look','values':[1,0,0,0]" + more + "}")
+                      .collect(joining("|")))));
 
   private final Model model = new Model();
   private Slice slice;
@@ -112,7 +117,8 @@ class EveryKeyTest extends ShelfTest {
           });
       String json = ("{" + String.join(",", drawn.values()) + "}").replace('\'', '"');
       if (isRuledOut(drawn.keySet(), json)) {
-        assertThatThrownBy(() -> parse(json), json).hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+        assertThatThrownBy(() -> parse(json), json)
+            .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
       } else {
         assertThatCode(() -> check(parse(json))).as(json).doesNotThrowAnyException();
         unmet.removeAll(pairsOf(drawn.keySet()));
@@ -127,7 +133,8 @@ class EveryKeyTest extends ShelfTest {
 
   private static Set<String> pairsOf(Set<String> keys) {
     var pairs = new HashSet<String>();
-    keys.forEach(a -> keys.stream().filter(b -> a.compareTo(b) < 0).forEach(b -> pairs.add(a + " " + b)));
+    keys.forEach(
+        a -> keys.stream().filter(b -> a.compareTo(b) < 0).forEach(b -> pairs.add(a + " " + b)));
     return pairs;
   }
 
@@ -137,7 +144,9 @@ class EveryKeyTest extends ShelfTest {
     return (keys.contains("text") && keys.contains("query"))
         || (keys.contains("pin") && (keys.contains("vector") || keys.contains("group_by")))
         || (json.contains("\"groups\"") && !keys.contains("group_by"))
-        || (keys.contains("vector") && !keys.contains("query") && (boosts || (sortsByField && !json.contains("min_similarity"))));
+        || (keys.contains("vector")
+            && !keys.contains("query")
+            && (boosts || (sortsByField && !json.contains("min_similarity"))));
   }
 
   private void check(SearchRequest request) {
@@ -152,21 +161,27 @@ class EveryKeyTest extends ShelfTest {
     for (String field : request.stats()) {
       assertThat(answer.stats().get(field)).isEqualTo(model.stats(plain, field));
     }
-    assertThat(answer.groups()).isEqualTo(request.groupBy() == null ? null : (long) expected.all().size());
+    assertThat(answer.groups())
+        .isEqualTo(request.groupBy() == null ? null : (long) expected.all().size());
 
-    List<String> all = idsOf(shelf.search(slice, request.toBuilder().offset(0).limit(1_000).build()).hits());
+    List<String> all =
+        idsOf(shelf.search(slice, request.toBuilder().offset(0).limit(1_000).build()).hits());
     boolean byScore = request.sort().isEmpty() || request.sort().stream().anyMatch(Sort::byScore);
     if (byScore && (loosens || (request.text() != null && !request.weights().isEmpty()))) {
       // The models do not know BM25 by the summary.
       assertThat(all).hasSameSizeAs(expected.all()).doesNotHaveDuplicates();
-      assertThat(all).isSubsetOf(idsOf(model.search(plain.toBuilder().groupBy(null).facets(null).build()).all()));
+      assertThat(all)
+          .isSubsetOf(
+              idsOf(model.search(plain.toBuilder().groupBy(null).facets(null).build()).all()));
     } else {
       assertThat(all).isEqualTo(idsOf(expected.all()));
     }
     assertThat(idsOf(answer.hits())).as("the page").isEqualTo(pageOf(all, request, 0));
     if (answer.cursor() != null) {
       SearchRequest next = request.toBuilder().offset(0).cursor(answer.cursor()).build();
-      assertThat(idsOf(shelf.search(slice, next).hits())).as("the next page").isEqualTo(pageOf(all, request, request.limit()));
+      assertThat(idsOf(shelf.search(slice, next).hits()))
+          .as("the next page")
+          .isEqualTo(pageOf(all, request, request.limit()));
     }
   }
 
@@ -191,7 +206,8 @@ class EveryKeyTest extends ShelfTest {
     var steps = new SearchSteps(Query.compile(shelf.spec(), request), request, 0);
     SearchResponse answer = null;
     while (answer == null) {
-      Partial part = slice.search(steps.query(), ShardSet.of(steps.missing().first()), Shelf.noDeadline());
+      Partial part =
+          slice.search(steps.query(), ShardSet.of(steps.missing().first()), Shelf.noDeadline());
       answer = steps.add(List.of(Partial.fromBytes(part.toBytes())), 1, 1);
     }
     return answer;

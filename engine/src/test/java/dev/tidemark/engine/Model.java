@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import static java.util.stream.Collectors.toSet;
+
 import dev.tidemark.api.Boost;
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.Edit;
@@ -186,7 +187,11 @@ final class Model {
   }
 
   static Set<String> searched(SearchRequest request) {
-    return request.weights().isEmpty() ? Set.of("title", "notes") : request.weights().keySet().stream().filter(field -> request.weights().get(field) > 0).collect(toSet());
+    return request.weights().isEmpty()
+        ? Set.of("title", "notes")
+        : request.weights().keySet().stream()
+            .filter(field -> request.weights().get(field) > 0)
+            .collect(toSet());
   }
 
   private static boolean has(Row row, String phrase, SearchRequest request) {
@@ -262,7 +267,8 @@ final class Model {
       double lift = boost.weight() * share(row, boost);
       product *= (float) (lift >= 0 ? 1 + lift : 1 / (1 - lift));
     }
-    long sum = words(request.text()).stream().distinct().mapToLong(w -> weight(row, w, request)).sum();
+    long sum =
+        words(request.text()).stream().distinct().mapToLong(w -> weight(row, w, request)).sum();
     boolean byBoostAlone = !request.boost().isEmpty() && words(request.text()).isEmpty();
     return (byBoostAlone ? 1 : (float) (sum / 1000.0)) * (float) product;
   }

@@ -1,10 +1,7 @@
 package dev.tidemark.engine;
 
-import org.tartarus.snowball.ext.EnglishStemmer;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
-import dev.tidemark.engine.analysis.Analysis;
-import dev.tidemark.engine.analysis.Plurals;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tartarus.snowball.ext.EnglishStemmer;
 
 /** Which rows a query settles on, the slow and obvious way, for plain lower-case words. */
 final class QueryModel {
@@ -184,11 +182,21 @@ final class QueryModel {
 
   /** The first of these endings that a word has gives way to each of those after it. */
   private static Stream<String> otherNumber(String word) {
-    return Stream.of("ies,y,ie", "ves,f,fe,ve", "(o|[sxz]|[cs]h)es,$1,$1e", "([^s])s,$1", "(fe?),ves,$1s", "([^aeou])y,$1ies", "([sxz]|[cs]h),$1es", ",s")
+    return Stream.of(
+            "ies,y,ie",
+            "ves,f,fe,ve",
+            "(o|[sxz]|[cs]h)es,$1,$1e",
+            "([^s])s,$1",
+            "(fe?),ves,$1s",
+            "([^aeou])y,$1ies",
+            "([sxz]|[cs]h),$1es",
+            ",s")
         .map(rule -> List.of(rule.split(",")))
         .filter(rule -> word.matches(".*" + rule.getFirst()))
         .limit(1)
-        .flatMap(rule -> rule.stream().skip(1).map(end -> word.replaceFirst(rule.getFirst() + "$", end)));
+        .flatMap(
+            rule ->
+                rule.stream().skip(1).map(end -> word.replaceFirst(rule.getFirst() + "$", end)));
   }
 
   private static int edits(String a, String b) {

@@ -77,13 +77,15 @@ class SupervisedEngineTest {
   @ParameterizedTest
   @ValueSource(strings = {"'#'", "['#']", "{'a':'#'}"})
   void aLargeResultIsCopiedButNotDecoded(String result) throws Exception {
-    String[] around = ("{'jsonrpc':'2.0','id':$id,'result':" + result + "}").replace("'", "\\\"").split("#", 2);
+    String[] around =
+        ("{'jsonrpc':'2.0','id':$id,'result':" + result + "}").replace("'", "\\\"").split("#", 2);
     String print =
         "printf \"%s\"; head -c %d /dev/zero | tr -c x x; echo \"%s\"; continue"
             .formatted(around[0], 30 << 20, around[1]);
     Set<Thread> before = Thread.getAllStackTraces().keySet();
     try (var engine = start("", print, log::add)) {
-      assertThat(engine.merge(MERGE).get().bytes().length).isEqualTo((30 << 20) + result.length() - 1);
+      assertThat(engine.merge(MERGE).get().bytes().length)
+          .isEqualTo((30 << 20) + result.length() - 1);
       assertThat(allocatedByReader(before) >> 20).as("MiB allocated").isBetween(30L, 4 * 30L);
     }
   }

@@ -5,29 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.api.Facet;
 import dev.tidemark.api.Limits;
-import java.lang.management.ManagementFactory;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.api.SearchRequest;
-import dev.tidemark.api.Sort;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.StoredObject;
-import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An answer's empty ranges are in none of its parts, and must still count towards its weight. */
 @Timeout(120)
@@ -45,7 +34,8 @@ class RangeFacetsTest {
       rig.serve(List.of(new Copy("n1", ShardSet.all(2))));
 
       long before = allocatedByLargeSearches();
-      HttpResponse<byte[]> reply = rig.post("n1", SearchRequest.builder().facetsBy(facets).timeoutMs(60_000)).get();
+      HttpResponse<byte[]> reply =
+          rig.post("n1", SearchRequest.builder().facetsBy(facets).timeoutMs(60_000)).get();
 
       assertThat(reply.statusCode()).isEqualTo(200);
       assertThat(allocatedByLargeSearches() - before).isGreaterThan(reply.body().length);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.Json;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;

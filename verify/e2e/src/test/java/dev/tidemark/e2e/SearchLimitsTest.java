@@ -44,13 +44,33 @@ class SearchLimitsTest {
       List.of(
           "'limit':1000,'offset':10000," + SORT,
           "'facets':['codes'],'facet_size':10000",
-          "'facets':[%s]".formatted(each(16, ",", f -> "{'field':'n','name':'f%d','ranges':[%s]}".formatted(f, each(1_000, ",", n -> "" + (50 * n + f))))),
+          "'facets':[%s]"
+              .formatted(
+                  each(
+                      16,
+                      ",",
+                      f ->
+                          "{'field':'n','name':'f%d','ranges':[%s]}"
+                              .formatted(f, each(1_000, ",", n -> "" + (50 * n + f))))),
           "'group_by':'sku','limit':1000,'offset':10000,'facets':[{'field':'codes','count':'groups'}]",
-          "'filter':[%s]".formatted(each(64, ",", f -> "{'field':'n','in':[%s]}".formatted(each(1_024, ",", n -> "" + (40 * (n + f)))))),
+          "'filter':[%s]"
+              .formatted(
+                  each(
+                      64,
+                      ",",
+                      f ->
+                          "{'field':'n','in':[%s]}"
+                              .formatted(each(1_024, ",", n -> "" + (40 * (n + f)))))),
           "'ids':[%1$s],'promote':[%1$s]".formatted(each(1_000, ",", n -> "'p" + 7 * n + "'")),
           "'without':[%s]".formatted(each(256, ",", n -> "'oak word" + 2 * n + "'")),
-          "'text':'oak','boost':[%s]".formatted(each(32, ",", n -> "{'filter':[{'field':'n','gt':%d}],'weight':2}".formatted(n * 999))),
-          "'query':'%s','weights':{'title':1000,'codes':1},'highlight':true,'limit':1000,%s".formatted(WORDS, SORT),
+          "'text':'oak','boost':[%s]"
+              .formatted(
+                  each(
+                      32,
+                      ",",
+                      n -> "{'filter':[{'field':'n','gt':%d}],'weight':2}".formatted(n * 999))),
+          "'query':'%s','weights':{'title':1000,'codes':1},'highlight':true,'limit':1000,%s"
+              .formatted(WORDS, SORT),
           VECTOR + "},'limit':1000,'offset':10000",
           VECTOR + ",'nearest':1000},'query':'word7 oak','limit':1000," + SORT);
 
@@ -68,7 +88,10 @@ class SearchLimitsTest {
             Clusters.named("search-limits")
                 .nodes(nodes)
                 .memory((long) BUDGET_MIB << 20)
-                .jvmFlags(Role.NODE, "-XX:MaxRAM=" + MACHINE_MIB + "m", "-Xmx" + MACHINE_MIB * 2 / 5 + "m")
+                .jvmFlags(
+                    Role.NODE,
+                    "-XX:MaxRAM=" + MACHINE_MIB + "m",
+                    "-Xmx" + MACHINE_MIB * 2 / 5 + "m")
                 .start();
         TidemarkClient client = Clusters.client(cluster)) {
       var http = new Http(cluster.url());
@@ -76,7 +99,9 @@ class SearchLimitsTest {
       var answers = new ArrayList<JsonNode>();
       for (String search : SEARCHES) {
         Http.Reply hurried = http.post(SEARCH, json("{'timeout_ms':1," + search + "}"));
-        assertThat(hurried.status()).as("search %d in 1 ms", answers.size()).isIn(200, 429, 503, 504);
+        assertThat(hurried.status())
+            .as("search %d in 1 ms", answers.size())
+            .isIn(200, 429, 503, 504);
         answers.add(answerTo(http, search));
       }
       for (LocalProcess node : cluster.nodes()) {
@@ -90,10 +115,16 @@ class SearchLimitsTest {
     String fields =
         "'title':'text','brand':'keyword','sku':'keyword','codes':'keyword','n':'long',"
             + "'look':{'type':'vector','dimensions':2}";
-    http.put("/v1/collections/shop", json("{'copies':1,'shards':4,'expected_bytes':%d,'fields':{%s}}".formatted(nodes * 200_000_000L, fields))).ok();
+    http.put(
+            "/v1/collections/shop",
+            json(
+                "{'copies':1,'shards':4,'expected_bytes':%d,'fields':{%s}}"
+                    .formatted(nodes * 200_000_000L, fields)))
+        .ok();
     client.write("shop", json(each(ROWS, "\n", SearchLimitsTest::row)).getBytes(UTF_8), "rows");
     Eventually.settled(client, "shop");
-    assertThat(answerTo(http, "'explain':true").get("explain").findValues("node").stream().distinct())
+    assertThat(
+            answerTo(http, "'explain':true").get("explain").findValues("node").stream().distinct())
         .as("the nodes that answer")
         .hasSize(nodes);
   }

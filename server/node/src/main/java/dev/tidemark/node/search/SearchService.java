@@ -1,6 +1,5 @@
 package dev.tidemark.node.search;
 
-import java.util.function.LongConsumer;
 import dev.tidemark.api.EngineAnswer;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.Json;
@@ -39,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' searches: as the entry where this node is one, and otherwise by forwarding. */
@@ -365,7 +365,8 @@ public final class SearchService {
     }
 
     private TidemarkException noRoom() {
-      if (ReplyMemory.fitAlone(roundBytes.get() + arrivingBytes.get()) || request instanceof EngineQuery) {
+      if (ReplyMemory.fitAlone(roundBytes.get() + arrivingBytes.get())
+          || request instanceof EngineQuery) {
         return tooManyLarge();
       }
       mayFitInSteps = true;
@@ -379,12 +380,13 @@ public final class SearchService {
           bytes -> {
             if (!inSteps && !replies.hold(collection, bytes, arrived)) {
               roundBytes.addAndGet(bytes);
-throw noRoom();
+              throw noRoom();
             }
             arrivingBytes.addAndGet(bytes);
             var _ = arrived.thenRun(() -> arrivingBytes.addAndGet(-bytes));
           };
-      return wire.call(node.address(), ShardServer.SEARCH.admittedBy(takeRoom), message, message.timeoutMs())
+      return wire.call(
+              node.address(), ShardServer.SEARCH.admittedBy(takeRoom), message, message.timeoutMs())
           .whenComplete((_, _) -> arrived.complete(null));
     }
 

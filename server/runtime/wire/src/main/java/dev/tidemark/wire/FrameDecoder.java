@@ -29,7 +29,8 @@ final class FrameDecoder extends LengthFieldBasedFrameDecoder {
   protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
     if (!admitted && bytesToSkip == 0 && isLargeReply(in)) {
       int length = in.getInt(in.readerIndex());
-      admitted = connection.admitsReply(in.getInt(in.readerIndex() + NUMBER_AT), length - FREE_BYTES);
+      admitted =
+          connection.admitsReply(in.getInt(in.readerIndex() + NUMBER_AT), length - FREE_BYTES);
       bytesToSkip = admitted ? 0 : Frame.LENGTH_BYTES + length;
     }
     if (bytesToSkip > 0) {

@@ -13,7 +13,8 @@ import java.util.function.LongConsumer;
  * @param admission is told the bytes of a large reply before that is read. If it throws a {@link
  *     TidemarkException}, the reply is skipped and the call fails with that.
  */
-public record Method<Q, R>(int id, Codec<Q> request, Codec<R> reply, boolean watched, LongConsumer admission) {
+public record Method<Q, R>(
+    int id, Codec<Q> request, Codec<R> reply, boolean watched, LongConsumer admission) {
   public Method(int id, Codec<Q> request, Codec<R> reply) {
     this(id, request, reply, false, _ -> {});
   }

@@ -93,7 +93,11 @@ class WireTest {
     byte[] bytes = new byte[3 << 20];
     new SplittableRandom(1).nextBytes(bytes);
     var asked = new LinkedBlockingQueue<Long>();
-    Method<byte[], byte[]> roomless = ECHO.admittedBy(_ -> { throw new TidemarkException(ErrorCode.OVERLOADED, "no room"); });
+    Method<byte[], byte[]> roomless =
+        ECHO.admittedBy(
+            _ -> {
+              throw new TidemarkException(ErrorCode.OVERLOADED, "no room");
+            });
 
     var before = connection.call(ECHO.admittedBy(asked::add), bytes, PATIENCE_MS);
     var skipped = connection.call(roomless, bytes, PATIENCE_MS);
