@@ -298,6 +298,9 @@ public sealed interface CatalogRecord {
    */
   record Unfollowed(String collection, long from) implements OfChangesSinceFork {}
 
+  /** A draft takes no more of its collection's writes. From {@code FeatureLevels.SECOND} on. */
+  record Overrun(String collection) implements OfChangesSinceFork {}
+
   /** A draft's collection has acknowledged something that cannot be carried over. */
   record Missed(String collection, String what) implements OfChangesSinceFork {}
 

@@ -53,6 +53,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
       case CatalogRecord.Inherited _ -> set(sinceFork().withSource(collection.newestSpec(), true));
       case CatalogRecord.Upgraded upgraded -> set(sinceFork().upgraded(upgraded.began()));
       case CatalogRecord.Unfollowed unfollowed -> unfollow(unfollowed.from());
+      case CatalogRecord.Overrun _ -> edit.set(edit.draft().afterOverrun());
       case CatalogRecord.Missed missed -> set(sinceFork().missing(missed.what()));
     }
   }

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
@@ -130,6 +131,45 @@ class HeapSharesTest {
     assertThat((long) made * bytes).isBetween(SMALL.tailBytes() / 2, SMALL.tailBytes());
     flush(worker, 5_000);
     draft("mine" + made, "next");
+  }
+
+  @Test
+  void everyCheckpointOfOneTailPaysForItsCopy() {
+    int bytes = 100_000;
+    rig.create("shop", 1, 1);
+    append("shop", bytes);
+
+    int made =
+        countUntil(
+            ErrorCode.BACKLOG,
+            100,
+            number -> steer(new Call.SetCheckpoint("shop", "c" + number, true)));
+
+    assertThat((long) made * bytes).isBetween(SMALL.checkpointBytes() / 4, SMALL.checkpointBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void copiesThatCannotBuildWhatTheyFollowStopFollowing(int collections) {
+    var worker = new FakeWorker(rig);
+    long waiting = 0;
+    for (int number = 0; number < collections; number++) {
+      String name = "mine" + number;
+      rig.call(new Call.Create(sleeper(name), 0));
+      steer(new Call.CreateDraft(name, name + "/next", null, true, true));
+      for (int write = 0; write < 18; write++) {
+        append(name, 125_000);
+        flush(worker, 5_000);
+      }
+
+      CollectionState draft = rig.state(name + "/next");
+      assertThat(draft.draft().overrun()).isTrue();
+      waiting += draft.loggedBytes() - draft.sinceFork().orElseThrow().loggedBytes();
+    }
+
+    // A draft with nothing waiting always takes one tail, so that others cannot crowd it out.
+    assertThat(waiting)
+        .isBetween(SMALL.tailBytes() / 2, 2 * SMALL.tailBytes() + collections * 125_000L);
   }
 
   @ParameterizedTest

@@ -153,7 +153,8 @@ final class CheckpointLedger {
       while ((old == null || old.id() < piece.id()) && older.hasNext()) {
         old = older.next();
       }
-      if (!Objects.equals(old, piece)) {
+      // Each checkpoint packs the tail anew, so equal cuts share no bytes (HeapSharesTest).
+      if (piece.isCut() || !Objects.equals(old, piece)) {
         bytes += OBJECT_BYTES * piece.content().objects().size() + piece.content().loggedBytes();
       }
     }

@@ -10,6 +10,7 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
 import java.util.LinkedHashSet;
@@ -98,22 +99,32 @@ public final class SinceForkFeed {
   }
 
   void catchUp(CollectionRuntime draft) {
-    if (lags(draft) && linesOnceCaughtUp(draft) > MAX_LINES_BYTES) {
-      // That job could never be sent, so the publish would wait for ever (HeapSharesTest).
-      CarryOver.miss(draft, "the small writes that piled up while workers could not store them");
+    if (lags(draft) && !hasRoomToCatchUp(draft)) {
+      CarryOver.miss(draft, "the small writes that piled up while workers could not build them");
+      // One that follows goes on after a miss, which is of one change and not of all later ones.
+      if (lags(draft) && planner.catalog().level() >= FeatureLevels.SECOND) {
+        draft.replicas().record(new CatalogRecord.Overrun(draft.name()));
+      }
     }
     if (lags(draft)) {
       note(draft, draft.state().sinceFork().orElseThrow().through(), false);
     }
   }
 
-  private long linesOnceCaughtUp(CollectionRuntime draft) {
+  /**
+   * A job with too many lines could never be sent, so the publish would wait for ever. And behind a
+   * write that a copy cannot convert, lines would pile up until the coordinators' heaps were gone
+   * ({@code HeapSharesTest}).
+   */
+  private boolean hasRoomToCatchUp(CollectionRuntime draft) {
     ChangesSinceFork sinceFork = draft.state().sinceFork().orElseThrow();
     SavedRows start = sinceFork.start();
     List<TailEntry> unnoted = carryOver.collectionOf(draft).tail().all().after(sinceFork.through());
-    return (start.hasCut() ? start.pieces().getLast().content().loggedBytes() : 0)
-        + sinceFork.loggedBytes()
-        + TailEntries.of(unnoted).heapBytes();
+    long more = TailEntries.of(unnoted).heapBytes();
+    long began = start.hasCut() ? start.pieces().getLast().content().loggedBytes() : 0;
+    boolean pilesUp = draftOf(draft).follows() && draft.jobs().conversions().oldest().isPresent();
+    return began + sinceFork.loggedBytes() + more <= MAX_LINES_BYTES
+        && (!pilesUp || planner.heap().hasRoomToFollow(draft.state(), more));
   }
 
   boolean lags(CollectionRuntime draft) {

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.CollectionSpec;
@@ -46,9 +47,10 @@ public final class CatalogHeap {
    * @param unbuilt the lines in its checkpoints and its changes since the fork, which workers will
    *     take to the store
    * @param start the lines that it began with, if it is a draft. It keeps those until it goes.
+   * @param followed the lines that it has taken from its collection, and has yet to convert
    */
-  private record Account(List<Object> parts, long unbuilt, long start) {
-    static final Account NONE = new Account(List.of(), 0, 0);
+  private record Account(List<Object> parts, long unbuilt, long start, long followed) {
+    static final Account NONE = new Account(List.of(), 0, 0, 0);
   }
 
   private final Catalog catalog;
@@ -58,6 +60,7 @@ public final class CatalogHeap {
   private Set<String> changed = new HashSet<>();
   private long unbuilt;
   private long starts;
+  private long followed;
 
   CatalogHeap(Catalog catalog, PlannerSettings settings) {
     this.catalog = catalog;
@@ -126,6 +129,16 @@ public final class CatalogHeap {
         && fitsTail(state, Account::start, starts, settings.tailBytes());
   }
 
+  /**
+   * Whether a draft may take so many more bytes of its collection's lines. The room is twice that
+   * of the tails, so that their shares hold all that has waited there through a worker's outage.
+   */
+  public boolean hasRoomToFollow(CollectionState draft, long bytes) {
+    bookChanged();
+    long own = accounts.getOrDefault(draft.spec().name(), Account.NONE).followed();
+    return Shares.allows(own + bytes, followed + bytes, 2 * settings.tailBytes());
+  }
+
   private boolean fitsTail(
       CollectionState state, ToLongFunction<Account> kind, long taken, long room) {
     String name = state.spec().name();
@@ -152,6 +165,7 @@ public final class CatalogHeap {
     definitions.release(old.parts());
     unbuilt += now.unbuilt() - old.unbuilt();
     starts += now.start() - old.start();
+    followed += now.followed() - old.followed();
   }
 
   private static Account weigh(CollectionState state) {
@@ -159,7 +173,20 @@ public final class CatalogHeap {
         partsOf(state),
         state.checkpoints().stream().mapToLong(each -> cutBytes(each.rows())).sum()
             + state.sinceFork().map(ChangesSinceFork::loggedBytes).orElse(0L),
-        state.sinceFork().map(each -> cutBytes(each.start())).orElse(0L));
+        state.sinceFork().map(each -> cutBytes(each.start())).orElse(0L),
+        state.draft() == null ? 0 : waitingCutBytes(state));
+  }
+
+  private static long waitingCutBytes(CollectionState draft) {
+    long bytes = 0;
+    for (Waiting change : draft.waiting()) {
+      if (change instanceof Waiting.Seal seal
+          && seal.transfer() != null
+          && seal.transfer().kind() != Transfer.Kind.COPY) {
+        bytes += seal.pieces().stream().mapToLong(piece -> piece.content().loggedBytes()).sum();
+      }
+    }
+    return bytes;
   }
 
   private static long cutBytes(SavedRows rows) {
