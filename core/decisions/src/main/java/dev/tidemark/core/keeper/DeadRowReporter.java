@@ -1,6 +1,5 @@
 package dev.tidemark.core.keeper;
 
-import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.ReplicaReport.Waste;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.Content;
@@ -38,10 +37,9 @@ final class DeadRowReporter {
         Waste now = inWhole(piece, slice.id().shards(), waste);
         Waste before = reported.getOrDefault(piece.id(), new Waste(piece.id(), 0, 0));
         boolean due =
-            now.hiddenRows() - before.hiddenRows()
-                    >= Math.ceilDiv(content.rowCount(), ReplicaReport.Waste.STEPS)
-                || now.hiddenBytes() - before.hiddenBytes()
-                    > content.lengthOf(content.rowCount()) / ReplicaReport.Waste.STEPS;
+            isNews(now.hiddenRows(), before.hiddenRows(), content.rowCount())
+                || isNews(
+                    now.hiddenBytes(), before.hiddenBytes(), content.lengthOf(content.rowCount()));
         told.put(piece.id(), due ? now : before);
         if (due) {
           news.add(now);
@@ -52,6 +50,16 @@ final class DeadRowReporter {
     }
     reported = told;
     return news;
+  }
+
+  /**
+   * Little waste is reported each time that it doubles. With a whole step of each segment unknown,
+   * waste took all of a node's headroom, and writes were refused for good ({@code OverloadTest}).
+   */
+  private static boolean isNews(long hidden, long reported, long all) {
+    long more = hidden - reported;
+    return more > 0
+        && (more * Waste.STEPS >= all || (more >= reported && hidden * Waste.TRACES >= all));
   }
 
   /**

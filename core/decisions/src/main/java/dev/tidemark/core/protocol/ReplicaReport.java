@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param troubles the wanted objects that it cannot load at present
  * @param admitting the route that it admits searches at as an entry, which acknowledges the offer
  * @param pins the older routes that its running searches use
- * @param waste the segments whose hidden rows have grown by a thirty-second of their rows or bytes
- *     since it was last given in this session. It is an estimate for one that is read in part.
+ * @param waste the segments whose hidden rows have doubled, or grown by a thirty-second of their
+ *     rows or bytes since it was last given in this session. It is an estimate for one that is read
+ *     in part.
  * @param rows the live rows of those of {@code ready} whose engine counts them
  * @param served the version that it admits searches at, with its tail, or 0
  */
@@ -57,7 +58,10 @@ public record ReplicaReport(
     /** A segment is reported again when its waste has grown by one in this many rows or bytes. */
     public static final int STEPS = 32;
 
-    /** Says that a segment has hidden rows, though fewer than a step. */
+    /** Less than one part in so many is a trace. All traces come to a tenth of the headroom. */
+    public static final int TRACES = 512;
+
+    /** Says that a segment has hidden rows, though only a trace. */
     public static Waste trace(long segment) {
       return new Waste(segment, 0, 0);
     }

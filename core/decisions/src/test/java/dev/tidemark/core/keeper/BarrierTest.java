@@ -215,7 +215,7 @@ class BarrierTest {
       node.opened(new ReplicaReport.Waste(segment, hidden, 0));
       node.holding().waste().forEach(waste -> reported.add(waste.hiddenRows()));
     }
-    assertThat(reported).containsExactly(0, 2, 4);
+    assertThat(reported).containsExactly(1, 2, 4);
     node.openSession(new Session(2, 1));
     assertThat(node.holding().waste()).containsExactly(new ReplicaReport.Waste(segment, 5, 0));
   }

@@ -48,6 +48,9 @@ final class FakeNode {
   /** Whether it loads the changes that are staged. */
   boolean stages = true;
 
+  /** Its reports claim no later command, as if it had held all this before it was asked to. */
+  long admitsThrough = Long.MAX_VALUE;
+
   List<ShardSet> closeBehind = List.of();
   boolean silent;
   boolean warming;
@@ -67,7 +70,7 @@ final class FakeNode {
   Map<String, Long> heat = Map.of();
   private final Set<String> changed = new LinkedHashSet<>();
   Session session = Session.NONE;
-  private long applied = -1;
+  long applied = -1;
   private long reports;
 
   FakeNode(String id) {
@@ -152,7 +155,16 @@ final class FakeNode {
     }
     changed.clear();
     return new FromPeer.Report(
-        session, reports++, applied, Memory.NONE, reported, emptied, 0, heat, warming, false);
+        session,
+        reports++,
+        Math.min(applied, admitsThrough),
+        Memory.NONE,
+        reported,
+        emptied,
+        0,
+        heat,
+        warming,
+        false);
   }
 
   private boolean isOpen(Assignment held, SliceId slice) {

@@ -87,6 +87,19 @@ class JobsTest {
   }
 
   @Test
+  void itIsNoneOnceAnotherChangeHasReplacedItsInput() {
+    ordered("shop");
+    failCompactions(15);
+    worker.compactions(1_500);
+    rig.rewrite("shop");
+    worker.end(worker.running.getFirst(), "segment 1 is not in current");
+    worker.compactions(3_000);
+
+    assertThat(problems()).isEmpty();
+    assertThat(rig.status("shop").waits()).isEmpty();
+  }
+
+  @Test
   void aJobThatKeepsGettingLostIsAProblem() {
     ordered("shop");
     worker.hears = false;

@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner.jobs;
 
+import dev.tidemark.core.catalog.ChangesSinceFork;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
@@ -39,7 +41,7 @@ public final class CollectionJobs {
   private final Flushes flushes;
   private final Workers workers;
   private final List<Job> running = new ArrayList<>();
-  private final Setbacks setbacks = new Setbacks();
+  private final Setbacks setbacks = new Setbacks(this::hasSegment);
   private @Nullable String failure;
   private long retryAt;
 
@@ -152,6 +154,15 @@ public final class CollectionJobs {
       losses.missed(news.lost());
     }
     collection.wake();
+  }
+
+  private boolean hasSegment(long id) {
+    CollectionState state = collection.state();
+    return state.current().piece(id).isPresent()
+        || state.waiting().stream().flatMap(it -> it.added().stream()).anyMatch(it -> it.id() == id)
+        || state.sinceFork().stream()
+            .flatMap(ChangesSinceFork::pieces)
+            .anyMatch(it -> it.id() == id);
   }
 
   private static @Nullable String reportOf(FromPeer.JobEnded news) {

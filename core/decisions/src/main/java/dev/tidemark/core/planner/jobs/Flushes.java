@@ -169,12 +169,16 @@ public final class Flushes {
     return jobs;
   }
 
-  /** Only a tail that is flushed for its size has more writes behind it to make room for. */
+  /**
+   * Only a tail that is flushed for its size or for a refusal has more writes behind it to make
+   * room for. Flushed alone, short tails left segments whose overhead kept a node full for good
+   * ({@code OverloadTest}).
+   */
   private Job.Flush.@Nullable Merge mergeFor(
       BuildRules rules, List<TailEntry> entries, List<Job> running) {
     Tail tail = collection.state().tail();
     long last = entries.getLast().change();
-    if (last > tail.length() || !isLarge()) {
+    if (last > tail.length() || !(isLarge() || compaction.lacksRoom())) {
       return null;
     }
     long charge =

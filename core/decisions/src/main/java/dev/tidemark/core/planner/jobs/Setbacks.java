@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +73,14 @@ public final class Setbacks {
   }
 
   private final Map<Work, Setback> setbacks = new HashMap<>();
+  private final LongPredicate hasSegment;
+
+  /**
+   * @param hasSegment says whether the collection still has the segment of an id
+   */
+  Setbacks(LongPredicate hasSegment) {
+    this.hasSegment = hasSegment;
+  }
 
   /** Returns the setbacks that this has ended. */
   List<Setback> succeeded(Job job) {
@@ -101,8 +110,11 @@ public final class Setbacks {
         .min(Comparator.comparingLong(Setback::firstAt).thenComparing(Setback::describe));
   }
 
-  private static boolean isForgotten(Map.Entry<Work, Setback> entry, List<Job> running, long now) {
-    return !entry.getValue().isRecent(now) && running.stream().noneMatch(entry.getKey()::isDoneBy);
+  /** Work on a segment that another change has replaced will never be tried again. */
+  private boolean isForgotten(Map.Entry<Work, Setback> entry, List<Job> running, long now) {
+    Work work = entry.getKey();
+    return work.largestInput().filter(id -> !hasSegment.test(id)).isPresent()
+        || (!entry.getValue().isRecent(now) && running.stream().noneMatch(work::isDoneBy));
   }
 
   private static Stream<Segment> inputs(Job job) {

@@ -171,6 +171,7 @@ public final class Sessions {
     if (report.applied() > node.applied() || report.applied() == session.nextCommand - 1) {
       session.obeyedAt = planner.listenedMs();
     }
+    long appliedBefore = node.applied();
     node.reported(report, planner.now());
     if (first) {
       session.directoryRevision = report.directoryRevision();
@@ -191,6 +192,9 @@ public final class Sessions {
       CollectionRuntime runtime = runtimes.find(holding.collection()).orElse(null);
       if (runtime != null) {
         ReplicaState replica = runtime.replicas().on(node);
+        if (replica.hadOpenWhatIsAskedSince(appliedBefore)) {
+          runtime.replicas().wake();
+        }
         runtime.reported(replica, holding);
         if (!runtime.replicas().isDue() && runtime.barrier().mayOffer(replica)) {
           singles.add(replica);

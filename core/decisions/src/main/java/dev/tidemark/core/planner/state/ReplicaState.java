@@ -262,6 +262,20 @@ public final class ReplicaState {
   }
 
   /**
+   * Whether its last report has a slice open that only a later command asked for, as when a sleeper
+   * wakes before its node has let go. The next report then puts that copy in sync by saying just
+   * the same ({@code EarlyReportTest}).
+   */
+  public boolean hadOpenWhatIsAskedSince(long command) {
+    for (HeldObjects.Slice slice : held.slices()) {
+      if (slice.isReady() && slice.askedIn() > command && slice.askedIn() <= node.applied()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Whether the node says that a copy's steps are quick, in a report that knows of this copy. One
    * from before the copy was released and placed again does not (TrustTest).
    */
