@@ -840,4 +840,6 @@ Models that tested those fixes, and had not written them, read these changes.
 | `TotalLinesTest` and `ExportsTest` follow [IMPORT-4](bugs/IMPORT-4.md). | **Looser:** four inputs had been replaced by easier ones. They are back. |
 | Chaos excused a draft's 409 anywhere in a run with a force. | **Too loose.** Each force now excuses one later refusal in a collection. Nobody else has read that mend. |
 
+`CoordinatorGroupTest.aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost` now also takes the archive's index away, since the group would otherwise [get those writes back](catching-up-from-the-archive.md). `LostDisksTest` waits for the archive before it kills every process. The first has the same checks and the second has more. Nobody else has read either change.
+
 Nor has anyone else read this one. Seed 730 of `simulate --tails` gave a wrong answer, since the simulated engine dropped a delete from a cut where the real one keeps it for a draft. It now follows `BuildRules.keepsDeletes` as the real one does. The checks are the same, and seeds 730 to 1,729 pass.

@@ -15,11 +15,15 @@ A restore, a forced start and a start on older disks each take the catalog back,
 | node | running searches, pinned cursors, last pages | They name the old version, and answer exactly that. No view is built on them. |
 | node | the definition by which it checks small writes | The catalog compares id, edition and layout. Lines depend on nothing else. |
 | node | the matches of a delete by filter | They carry the number. |
+| node | all of a lost cluster's versions, while its coordinators are new | The new numbers are higher, after a restore or a first collection, so it answers `behind`. |
+| worker | the store's stamp | A full break forgets the catalog's, and the worker makes a new one. |
 | worker | compactions, flushes, folds, conversions, summaries, index builds, large writes | They carry the number. |
 | worker | spills, read-backs | Only the leader that ordered them hears their result. |
 | worker | an order to delete files | It has no file of a state that the archive keeps. After a forced start it does only what it could have done a moment before. |
 | pipeline | uploaded files | Their upload epoch has ended. |
 | pipeline | a compaction without files | A worker verifies it against its inputs. An own engine's is refused for ten minutes. |
+| client | its cluster's name | It passes only to a cluster that was restored in that one's place. |
+| client | the highest version that it has seen | Every later version is above it. |
 | client | write tokens | A restore or forced start fences them all. |
 | client | `min_change`, `expect_saved` | A lost number gets 409. |
 | client | the belief that a draft has all its batches | Such a draft is published only as it came back, with `expect_saved`. |
@@ -39,4 +43,4 @@ A write that a client decided on before a break, and sends after it, is a new wr
 | Refuse drafts after every break | The same restart, and the full stop of an upgrade, would end every draft. |
 | Refuse a pipeline's compaction whose token is from before the break | Only writes renew a client's token, so it would be refused again and again. |
 
-A start on older disks is a full break only once a node, the store or the archive shows the loss. Until then the number keeps out nodes' state and jobs, and a lost `expect_saved` is refused. But a publish without one, and an own engine's compaction, cannot be told from those after a harmless restart.
+A group [compares its log with the archive](catching-up-from-the-archive.md) before it answers. If that shows nothing, a start on older disks is a full break only once a node shows the loss. Until then the number keeps out nodes' state and jobs, and a lost `expect_saved` is refused. But a publish without one, and an own engine's compaction, cannot be told from those after a harmless restart.

@@ -27,3 +27,5 @@ A first cell that a trial's restore cannot reach counts as replaced, and a wrong
 Take two runs. In both, a restore with `--assume-stopped` finds the first cell silent, and later a cell joins the new cluster while the old first cell runs. In one the operator meant to replace it, and it has come back: it must be closed, or it acknowledges writes that the service never sees. In the other the operator made a trial, and then mistyped. Every process gets the same commands in both. Refusing the move would leave it open in the first. Closing it loses no write in the second, since it can be backed up and restored, so it is closed.
 
 `FirstCellTest.aWrongJoinDoesNotCloseALiveFirstCellThatATrialsRestoreCouldNotReach` is expected to fail.
+
+A second model checked that argument by reading, and **it stands**. The trial has its own store and nodes, so only the moving cell knows both sides. That cell could show that the old first cell served it after the restore. But one that was replaced while cut off with that cell has done the same, and must be closed.

@@ -24,3 +24,5 @@ A model that had not written it checked it for 0.6.0. **It stands**, and [the ma
 
 - The restore could write where the old cluster reads, if the backup named the old store. But that store may be the thing that was lost, and a trial of the backup while the service is down for maintenance would then end the service for good.
 - A cluster that answers the restore could be refused, since it is seen to run. But that is how every trial and staging copy is made. The writes that it acknowledges stay in it and are served by it, and a client that names its cluster is not moved to the copy unawares. An operator who meant to replace it would add whichever flag the refusal named.
+
+Another model checked it again. The archive lies in the old store, which this restore does not reach, and the two clusters share no node or worker. Only clients meet both, and they [no longer follow](CLIENT-20.md) a copy that was made beside a running cluster. The limit stands.

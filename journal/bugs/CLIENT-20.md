@@ -10,4 +10,6 @@
 
 **Test.** `ClusterNameTest`, whose first case had asserted that a stranger is told the name. Without the fix, `[a name to follow]` was in the 421.
 
-**Cost.** A client does not follow a cluster that was filled again by import, and must be made anew. A copy that was restored for a test is still followed if it takes over most of a client's addresses, and no other answers. The same commands and addresses make a real restore, which clients must follow, so only the operator can tell the two apart.
+**A second fix.** A copy that was restored for a trial was still followed, if it took over most of a client's addresses. We had argued that only the operator can tell it from a real restore. But the restore sees that its source still answers. Such a copy now begins a descent of its own, so only its own clients follow it and its heirs. `BackupTest.clientsMayFollowARestoreButNotACopyOfAClusterThatRuns` shows it.
+
+**Cost.** A client must be made anew for a cluster that was filled again by import, or restored while the old one ran. One that was restored while the old one was stopped is its successor, and is followed as the manual says.

@@ -75,3 +75,9 @@ As a trial, we made the simulator's planner skip in every term, and ran 120 seed
 **Cost.** Numbers have 15 digits from a lone coordinator's first restart on. Each restart adds two numbers to each collection's definition. A cell's nodes that restart together with its lone coordinator serve nothing until another cell answers. A collection that is dropped and created again refuses its predecessor's `min_change` with 409, as it does after a restore.
 
 **What it rests on.** The writes that the copy lacks stay lost, and the sweep may take their files. The skip trusts the clock [as a restore does](STORE-7.md). If that is behind the catalog, numbers leap by 100 million, which is 28 minutes at the full rate.
+
+## The argument, checked
+
+A second model checked it by reading what each witness holds. **It stands.** In the two runs of "The last second", disks and store are the same, and restarted nodes and workers know nothing. A client knows its write's number, and gets 409 for it, but cannot give the write back.
+
+The archive is a witness that the argument leaves out. It is written once a second, as the tally is, so it can show a copy that the tally just misses. To ask it [as a group does](../catching-up-from-the-archive.md) would shorten that second and not remove it. That was not built.

@@ -22,3 +22,9 @@ The skip now raises the catalog's term too. A group may have changed leaders in 
 **A second fix.** If the nodes had restarted too, nothing showed the loss. The catalog kept an old stamp, so workers refused the store as a copy, for good. Now the archive is a witness as well: a group that restarted from before its end logs the full break (`ArchiveTest.itTellsAGroupThatHasStartedOnOlderDisksAndNoOther`).
 
 **Cost.** Numbers have 15 digits once a group has restarted as a whole. A rolling restart changes nothing. If all of one cell among several restarts, its nodes serve nothing until another cell answers.
+
+## The argument, checked
+
+A second model asked what the store knows, and **most of the limit fell**. The archive has the lost writes, so the group now [catches up from it](../catching-up-from-the-archive.md) before it answers. `StartCheckTest` tries copies from every moment of ten histories, and `CoordinatorGroupTest.aGroupOnOlderDisksCatchesUpFromTheArchiveBeforeItAnswers` has real processes.
+
+What stands is a write that never reached the archive: one of the last second, or of an outage of the store. Disks and store then have the same bytes as after a power cut just before that write. A running node may show the loss, which causes a break. It cannot undo it, as it holds only its own shards' lines and no receipt. `StartCheckTest.aCopyIsFoundOutThoughTheArchiveNeverHadWhatItLacks` is expected to fail.

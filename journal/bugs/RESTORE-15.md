@@ -12,4 +12,6 @@
 
 **Test.** `LostDisksTest`.
 
-**What is open.** If every node and worker has restarted, the coordinators cannot tell their cluster from a new one, and answer 404. So do calls other than searches, unless they name their cluster as the clients do. `LostDisksTest.noSearchGetsAFinal404ThoughEveryProcessHasRestarted` is expected to fail.
+**A second fix.** If every process had restarted, nobody called the coordinators, and they answered 404. So did calls other than searches. But the store knows: it has another cluster's claim and archive. `FormerTenant` looks for those, and `AwaitedRestore` turns the 404 of any call about a collection into a 503. `LostDisksTest.noSearchGetsAFinal404ThoughEveryProcessHasRestarted` was expected to fail.
+
+**Its cost.** Each empty coordinator lists the claims once, and a new cluster gives 503 in place of 404 until its store has answered. One that is begun on an old cluster's store gives 503 until it has a collection, or the old claim is deleted. It needs feature level 2, which a new cluster has.

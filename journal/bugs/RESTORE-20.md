@@ -12,4 +12,6 @@
 
 **Test.** `BegunBeforeABreakTest.aLaterBreakDoesNotHideThatADraftWasFilledOnBothSides`, which fails without the fix.
 
-**What is open.** Until the older disks are noticed, the start looks like any restart, and such a draft is published. `import` checks its own batches. `BegunBeforeABreakTest.aDraftWithAHoleIsNotPublishedBeforeTheOlderDisksAreNoticed` is expected to fail. One fix is left to try: hold the publish until the leader has compared its log with the archive.
+**A second fix.** A group used to answer until it had compared its log with the archive, and could publish such a draft meanwhile. It now [compares first, and catches up](../catching-up-from-the-archive.md). `CoordinatorGroupTest.aGroupOnOlderDisksCatchesUpFromTheArchiveBeforeItAnswers` shows it.
+
+**What is open** is [RESTORE-7](RESTORE-7.md)'s limit, where the archive has nothing that the disks lack. `import` checks its own batches. `BegunBeforeABreakTest.aDraftWithAHoleIsNotPublishedBeforeTheOlderDisksAreNoticed` is expected to fail.

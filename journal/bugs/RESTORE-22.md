@@ -12,4 +12,4 @@
 
 **Test.** `ArchiveTest.itTellsAGroupWhoseDisksLackAFork`, which fails without the fix.
 
-**What is open.** A group may run unnoticed on older disks that have all that was archived, and so make no fork. If it then returns to disks with a longer log, the archive does not show that the writes in between are lost, since its head does not name its last restart. `backup` [does refuse](RESTORE-21.md) to erase them. `ArchiveTest.itTellsAGroupThatReturnsToLongerDisksThatItNeverSaw` is expected to fail.
+**A second fix.** A group could run unnoticed on older disks that had all that was archived, and then return to disks with a longer log. Nothing showed that the writes in between were lost. A snapshot's head now names its last restart, and disks that lack that restart are of another history. `ArchiveTest.itTellsAGroupThatReturnsToLongerDisksThatItNeverSaw` was expected to fail, and `StartCheckTest.disksWithWritesOfTheirOwnAreNotOverwritten` has the check before the start. The group logs an error and a break, and the archive keeps the other history for a day.

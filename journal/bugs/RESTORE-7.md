@@ -12,4 +12,6 @@
 
 **Tests.** `BegunBeforeABreakTest` and `LostBatchesTest`. The model of every call knows the rule.
 
-**What is open.** On older disks that nothing has noticed, a publish without `expect_saved` passes, since that start looks like any restart. To refuse it would end every draft at each full stop. `BegunBeforeABreakTest.aDraftThatLostABatchOnOlderDisksIsNotPublishedUnchecked` is expected to fail.
+**Older disks.** A group now [catches up from the archive](../catching-up-from-the-archive.md) before it answers. Its drafts get their batches back, and come under the rule for a forced start.
+
+**What is open.** If all that the disks lack never reached the store, the start is the same as one after a power cut ([LOG-33](LOG-33.md), [LOG-21](LOG-21.md)), and a publish without `expect_saved` passes. To refuse it would end every draft at each full stop. `BegunBeforeABreakTest.aDraftThatLostABatchOnOlderDisksIsNotPublishedUnchecked` is expected to fail.

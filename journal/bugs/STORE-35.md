@@ -11,3 +11,9 @@
 **The limit.** Coordinators that run on, where the command cannot reach them, acknowledge writes until they see the note. That takes about three seconds if they reach the store, and has no bound if they don't. Their inputs are then those of any outage of the store, in which small writes [must go on](../known-to-be-stopped.md). Only a lease from the store would stop them, and it would make every write depend on the store. So the restore refuses silent coordinators, unless the operator vouches for them.
 
 **Tests.** `AssumedStoppedTest` runs real processes. Its paused case failed before the fix, and its other case is the limit. `EvictionTest` has a look from before the sleep, and another member's word.
+
+## The limit, checked
+
+A second model asked what the store knows, and **part of it fell**. Coordinators that run on and reach the store add each write to their archive. The restore read that archive, waited six seconds, and evicted them without looking again, so it also lost those six seconds. It now refuses if the archive has grown since it began, and looks both before and after it leaves its note. `AssumedStoppedTest.thoseOutOfReachAreNotReplacedWhileTheyAddToTheArchive` shows it. That costs a restore about nine listings.
+
+The rest stands. A cluster that cannot reach the store, or takes its first write just after the note, has left no sign. Only a lease would stop it.

@@ -25,3 +25,5 @@ A model that had not written it checked it for 0.6.0. **It stands**, and [the ma
 The argument counts two clocks, and the nodes and the store have more. Asking them would make the fault rarer without removing it, and one that is far ahead would put the numbers out of every later restore's reach. The clients know the earlier numbers, but only once the restore is done. Those that send `min_version` get `behind` until the new numbers pass theirs.
 
 Its last figure grows with the rate. At 60,000 changes a second to one collection, a clock must be behind by only two fifths of the time between the two restores.
+
+Another model checked it again, with the archive in mind. The earlier restore's archive is in the other store, and the new nodes and workers are empty, so the two restores still share nothing.

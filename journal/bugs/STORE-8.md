@@ -11,3 +11,5 @@
 **Test.** `StoreClaimTest.theFilesOfAClusterWhoseClaimWasDeletedAreNotSwept`, which found the files gone when only claims counted, and `aClaimThatIsDeletedInErrorComesBack`, which timed out. `BackupTest.intoTheOldStoreItCopiesOnlyWhatIsMissing` checks the shutting out.
 
 **Cost.** Two listings every 3 s for each worker. A restore into a used store takes 6 s longer. A live cluster whose workers were all down during those seconds used to be taken for gone. `Succession` now also requires its coordinators to be stopped, so what is left is [`--assume-stopped`](STORE-35.md).
+
+A second model tried it again on today's code, by reading. It found nothing left but STORE-35's limit, which has its own test.

@@ -18,6 +18,14 @@ public sealed interface ArchiveRequest {
   record Delete(List<String> keys) implements ArchiveRequest {}
 
   /**
+   * A {@link Get} or {@link ListKeys} for a process that may have yet to hear from a leader which
+   * store is its own. It needs {@link FeatureLevels#SECOND}.
+   *
+   * @param markedBy the cluster whose mark the place must have, or 0 if any place will do
+   */
+  record EarlyRead(long markedBy, ArchiveRequest read) implements ArchiveRequest {}
+
+  /**
    * The answer to any of them.
    *
    * @param missing whether the file to read, or to follow, is not in the store

@@ -141,8 +141,8 @@ final class BackupService {
   private synchronized void restore(RemoteCatalog.Import request) {
     CatalogImage live = confirmedImage();
     // A repeat is known by its backup. Another's restore may have come first.
-    if (!Objects.requireNonNull(request.backup().provenance().restoredFrom())
-        .equals(live.provenance().restoredFrom())) {
+    if (!live.provenance()
+        .isRestoredFrom(Objects.requireNonNull(request.backup().provenance().restoredFrom()))) {
       // Numbers would be used twice only if both this clock and the operator's were behind.
       long base = Math.max(request.base(), Restore.base(System.currentTimeMillis()));
       Optional<String> obstacle = Restore.obstacle(live, request.backup(), base);

@@ -8,16 +8,14 @@ import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.trace.Tracer;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.UpgradeStatus;
-import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +35,7 @@ record CallRouter(
     Tracer tracer,
     HealthReports health,
     ArchiveService archive,
+    AwaitedRestore restore,
     @Nullable DirectoryGeneration generation) {
 
   <R> CompletableFuture<R> answer(Call<R> call) {
@@ -51,7 +50,7 @@ record CallRouter(
       case Call.ListActive list -> summaries(list).thenApply(type::cast);
       case Call.Append append ->
           fence.guard(
-              call, () -> tracer.appending(append, () -> inbox.call(append)).thenApply(type::cast));
+              call, () -> tracer.appending(append, () -> plan(append)).thenApply(type::cast));
       case Call.Submit submit ->
           fence.guard(
               call, () -> tracer.submitted(submit, () -> inbox.call(submit)).thenApply(type::cast));
@@ -67,7 +66,6 @@ record CallRouter(
       case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
       case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
       case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
-      case Call.Wake _, Call.LookUp _ -> fence.guard(call, () -> find(call));
       default ->
           fence
               .guard(call, () -> plan(call))
@@ -109,43 +107,21 @@ record CallRouter(
   }
 
   private <R> CompletableFuture<R> plan(Call<R> call) {
-    return Call.unguarded(call) instanceof Call.Replacing replacing
-        ? Predecessors.clearWayFor(replacing, inbox::call, wire).thenCompose(_ -> inbox.call(call))
-        : inbox.call(call);
+    return switch (Call.unguarded(call)) {
+      case Call.Replacing replacing ->
+          Predecessors.clearWayFor(replacing, inbox::call, wire).thenCompose(_ -> inbox.call(call));
+      case Call.Create _ -> restore.create(() -> inbox.call(call));
+      case Call.Wake _, Call.LookUp _, Call.Locate _, Call.Admit _, Call.Append _, Call.About _ ->
+          restore.find(() -> inbox.call(call));
+      default -> inbox.call(call);
+    };
   }
 
   /** From the committed catalog, so that a search waits neither for the planner nor for a batch. */
   private CompletableFuture<Call.Confirmed> confirm(Call.Confirm read) {
-    return !read.collections().isEmpty() && awaitsRestore()
-        ? CompletableFuture.failedFuture(notRestored())
-        : log.confirm(log.leadingTerm()).thenApply(_ -> replica.answer(read));
-  }
-
-  private <R> CompletableFuture<R> find(Call<R> call) {
-    boolean mayBeLost = awaitsRestore();
-    return inbox
-        .call(call)
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    mayBeLost && Failures.refusal(failure).code() == ErrorCode.NOT_FOUND
-                        ? notRestored()
-                        : failure));
-  }
-
-  /**
-   * Coordinators that have lost their disks are a new cluster, and a node that restarts joins it.
-   * Its searches would get a final 404 for collections that the other nodes still serve, and that
-   * the restore is about to bring back (LostDisksTest).
-   */
-  private boolean awaitsRestore() {
-    return !replica.hasHadCollections() && peers.hasStrangers();
-  }
-
-  private static TidemarkException notRestored() {
-    return new TidemarkException(
-        ErrorCode.UNAVAILABLE,
-        "these coordinators are empty, and an earlier cluster's processes still call them. Restore that cluster, or stop them");
+    Supplier<CompletableFuture<Call.Confirmed>> answer =
+        () -> log.confirm(log.leadingTerm()).thenApply(_ -> replica.answer(read));
+    return read.collections().isEmpty() ? answer.get() : restore.read(answer);
   }
 
   private ClusterStatus withMembers(ClusterStatus status, LastMinute recent) {

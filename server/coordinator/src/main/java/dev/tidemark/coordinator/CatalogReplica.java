@@ -129,6 +129,14 @@ final class CatalogReplica implements ReplicatedState {
         }
         yield backup.isPresent();
       }
+      case LogEntry.CaughtUp(long position, CatalogImage archived, long base) -> {
+        boolean fits = position == catalog.position();
+        if (fits) {
+          catalog = Breaks.forced(archived, base, format);
+          restores.incrementAndGet();
+        }
+        yield fits;
+      }
       case LogEntry.Forced(long base) -> {
         if (format < 4 ? catalog.term() < base : !hasForked(base)) {
           catalog = Breaks.forced(catalog.image(), base, format);
@@ -189,6 +197,11 @@ final class CatalogReplica implements ReplicatedState {
 
   synchronized boolean hasForked(long order) {
     return catalog.provenance().hasForked(order);
+  }
+
+  /** Whether a restart or a break has moved its numbers to the time of day. */
+  synchronized boolean hasJumped() {
+    return catalog.provenance().lastRestart() > 0 || catalog.provenance().unbrokenSince() > 0;
   }
 
   synchronized boolean isBlank() {

@@ -34,6 +34,7 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Closer;
@@ -104,6 +105,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final ReplicatedLog log;
   private final PlannerJitWarmup jitWarmup;
   private final ArchiveService archive;
+  private final ArchiveCatchUp catchUp;
   private final CallRouter router;
 
   private final Closer parts = new Closer();
@@ -167,6 +169,8 @@ public final class CoordinatorProcess implements AutoCloseable {
         wire.health().requireRelease(this::releaseConflict).warn(log::warning);
         archive =
             parts.own(new ArchiveService(new ArchiveHost(), reach, unarchived, config.history()));
+        catchUp = new ArchiveCatchUp(archive, log, replica, this::goOnAsOld);
+        wire.health().warn(catchUp::warning);
         router =
             new CallRouter(
                 inbox,
@@ -179,6 +183,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                 tracer,
                 health,
                 archive,
+                new AwaitedRestore(replica, peers, roster, archive.formerTenant()),
                 generation);
         archive.start(wire, () -> Member.addresses(roster.others()));
         PlannerLoop planner =
@@ -507,20 +512,31 @@ public final class CoordinatorProcess implements AutoCloseable {
       if (owed == 0 && !roster.skips().isOwed()) {
         return term;
       }
-      breaking = owed > 0 ? log.append(Format.encode(new LogEntry.Forced(owed))) : skip();
+      breaking = owed > 0 ? log.append(Format.encode(new LogEntry.Forced(owed))) : resume(term);
       var _ = breaking.whenComplete((_, _) -> inbox.wake());
       return 0;
     }
 
-    private CompletableFuture<?> skip() {
+    /** A lone coordinator's directory is checked by its generation. */
+    private CompletableFuture<?> resume(long term) {
       SkipOrders owed = roster.skips();
+      boolean checks = !roster.isAlone() && hasStore() && replica.level() >= FeatureLevels.SECOND;
+      CompletableFuture<Boolean> jumped =
+          checks
+              ? catchUp
+                  .run(term)
+                  .thenCompose(goesOn -> goesOn ? skip() : CompletableFuture.completedFuture(false))
+              : skip();
+      return jumped.thenAccept(
+          accepted -> roster.learn(roster.group(), accepted ? owed.carriedOut() : owed));
+    }
+
+    private CompletableFuture<Boolean> skip() {
       CatalogImage before = replica.image();
       long nowMs = System.currentTimeMillis();
       oldDisk.begin(before, Breaks.baseOfSkip(before, nowMs));
       RecordBatch skip = Breaks.skip(before, nowMs);
-      return log.append(Format.encode(new LogEntry.Planned(skip, nowMs)))
-          .thenAccept(
-              accepted -> roster.learn(roster.group(), accepted ? owed.carriedOut() : owed));
+      return log.append(Format.encode(new LogEntry.Planned(skip, nowMs)));
     }
 
     /** A forced start is known by its record. The numbers may be ahead of the clock without it. */

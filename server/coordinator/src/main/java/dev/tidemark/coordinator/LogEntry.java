@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.StagedReceipts;
@@ -29,4 +30,13 @@ public sealed interface LogEntry {
 
   /** The group was forced to go on without a disk, and its log may have lost its end. */
   record Forced(long base) implements LogEntry {}
+
+  /**
+   * The group started on older disks, and takes the archive's later catalog. That may lack the last
+   * second, so it is also a break.
+   *
+   * @param position of the catalog that it replaces. At any other it has no effect.
+   */
+  record CaughtUp(long position, CatalogImage catalog, long base)
+      implements LogEntry, Format.OfCatalog {}
 }

@@ -806,6 +806,20 @@ class BackupTest {
   }
 
   @Test
+  void clientsMayFollowARestoreButNotACopyOfAClusterThatRuns() throws IOException {
+    take(shop);
+    Shop trial = trialCopy("trial", NOON);
+    assertThat(trial.catalog.provenance().ancestor()).as("whose clients may follow").isZero();
+    assertThat(restore(cluster("heir"), NOON + 1).catalog.provenance().ancestor())
+        .isEqualTo(shop.group());
+
+    backup = dir.resolve("backup of the copy");
+    take(trial, trial.store);
+    assertThat(restore(cluster("its heir"), NOON + 2).catalog.provenance().ancestor())
+        .isEqualTo(trial.group());
+  }
+
+  @Test
   void trialCopiesLeaveNothingInTheLiveCells() throws IOException {
     addACell();
     take(shop);

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -73,6 +74,21 @@ class AssumedStoppedTest {
     }
     coordinators.forEach(each -> each.setFaults(FaultPlan.NONE));
     assertNoWriteIsAcknowledged();
+  }
+
+  @Test
+  void thoseOutOfReachAreNotReplacedWhileTheyAddToTheArchive() {
+    Trees.delete(store.resolve("addresses"));
+    try (LocalCluster heir = startHeir()) {
+      var refusal = CompletableFuture.supplyAsync(() -> restoreInto(heir).fails("restore"));
+      Eventually.holds(
+          () -> {
+            var _ = http.post(SHOP + "/rows", "{\"id\": \"kept\"}");
+            assertThat(refusal).isDone();
+          });
+      assertThat(refusal.join()).contains("has added to its archive");
+    }
+    http.post(SHOP + "/rows", "{\"id\": \"kept\"}").ok();
   }
 
   private LocalCluster startHeir() {

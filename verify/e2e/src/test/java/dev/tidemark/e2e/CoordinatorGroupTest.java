@@ -172,7 +172,7 @@ class CoordinatorGroupTest {
   }
 
   @Test
-  void aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost() {
+  void aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost() throws IOException {
     List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
     group.forEach(LocalProcess::kill);
     group.forEach(member -> member.saveDisk(dir.resolve(member.id())));
@@ -180,7 +180,9 @@ class CoordinatorGroupTest {
     SearchResponse lost = writer.writeAndFindAll();
     group.forEach(member -> assertThat(member.log()).content().doesNotContain("older copies"));
 
+    awaitArchive();
     group.forEach(LocalProcess::kill);
+    Files.move(cluster.dir().resolve("store/histories"), cluster.dir().resolve("lost"));
     group.forEach(member -> member.restoreDisk(dir.resolve(member.id())));
     group.forEach(LocalProcess::start);
 
@@ -195,6 +197,40 @@ class CoordinatorGroupTest {
         writer.client.search(Writer.COLLECTION, Writer.everyRow().minChange(change).build());
     assertThat(now.hits()).extracting(Hit::id).containsExactlyInAnyOrder("r1", "new");
     assertThat(change).isGreaterThan(lost.through());
+  }
+
+  @Test
+  void aGroupOnOlderDisksCatchesUpFromTheArchiveBeforeItAnswers() {
+    String collection = "/v1/collections/" + Writer.COLLECTION;
+    String draft = collection + "/drafts/next";
+    var http = new Http(cluster.url());
+    http.put(draft, "{\"from\": \"current\"}").ok();
+    List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+    group.forEach(LocalProcess::kill);
+    group.forEach(member -> member.saveDisk(dir.resolve(member.id())));
+    group.forEach(LocalProcess::start);
+    writer.writeAndFindAll();
+    long saved = http.post(draft + "/rows", "{\"id\": \"drafted\"}").ok().get("change").asLong();
+    awaitArchive();
+
+    cluster.killAll();
+    group.forEach(member -> member.restoreDisk(dir.resolve(member.id())));
+    cluster.processes().forEach(LocalProcess::start);
+    cluster.processes().forEach(LocalProcess::awaitReady);
+
+    assertThat(writer.client.search(Writer.COLLECTION, Writer.everyRow().build()).hits())
+        .extracting(Hit::id)
+        .containsExactlyInAnyOrder("r1", "r2");
+    var restarted = new Http(cluster.url());
+    assertThat(restarted.get(draft).ok().get("saved").asLong()).isEqualTo(saved);
+    assertThat(restarted.post(draft + "/publish", "{}").body()).contains("may have lost");
+    writer.writeAndFindAll();
+  }
+
+  private void awaitArchive() {
+    var http = new Http(cluster.url());
+    Eventually.holds(
+        () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -18,21 +17,25 @@ class LostDisksTest {
   private static final String VERSIONED = "{\"min_version\": 1, \"min_change\": 1}";
 
   @Test
-  @KnownBug(id = "RESTORE-15", fails = "the search's status", race = true)
   void noSearchGetsAFinal404ThoughEveryProcessHasRestarted() {
     try (LocalCluster cluster = Clusters.named("lost-disks-all").nodes(1).start()) {
       var http = new Http(cluster.process("n1").url());
       http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
 
+      Eventually.holds(
+          () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
       cluster.processes().forEach(LocalProcess::kill);
       cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
       cluster.processes().forEach(LocalProcess::start);
       Eventually.holds(
           () -> assertThatCode(() -> http.get("/v1/cluster").ok()).doesNotThrowAnyException());
 
-      assertThat(http.post(SHOP + "/search", "{}").status())
-          .as("the search's status")
-          .isNotEqualTo(404);
+      assertThat(http.post(SHOP + "/search", "{}").status()).isEqualTo(503);
+      assertThat(http.post(SHOP + "/rows", "{\"id\": \"a\"}").status()).isEqualTo(503);
+      assertThat(http.get(SHOP).status()).isEqualTo(503);
+
+      Eventually.holds(() -> http.put(SHOP + "2", "{\"fields\": {}}").ok());
+      assertThat(http.get(SHOP).status()).isEqualTo(404);
     }
   }
 
@@ -58,7 +61,12 @@ class LostDisksTest {
         assertThat(restarted.post(SHOP + "/search", search).body()).contains("\"retryable\":true");
       }
 
+      long oldVersion = old.post(SHOP + "/search", VERSIONED).ok().get("version").asLong();
       Eventually.holds(() -> restarted.put(SHOP, "{\"fields\": {}}").ok());
+      Eventually.holds(() -> restarted.post(SHOP + "/search", "{}").ok());
+      assertThat(restarted.post(SHOP + "/search", "{}").ok().get("version").asLong())
+          .as("a version that no old node can answer for")
+          .isGreaterThan(oldVersion);
       Eventually.holds(
           () ->
               assertThat(old.post(SHOP + "/search", VERSIONED).body()).contains("does not serve"));

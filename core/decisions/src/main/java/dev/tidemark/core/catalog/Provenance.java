@@ -41,12 +41,21 @@ public record Provenance(
   /**
    * Tells one backup from every other, those of the same cluster too.
    *
-   * @param ancestor the first of the clusters through whose backups its rows have come
+   * @param ancestor the first of the clusters through whose backups its rows have come. It is 0 in
+   *     a copy that was made beside its running source, which no client may follow.
    */
   public record BackupId(long cluster, long position, long takenAtMs, long ancestor) {
     public BackupId(long cluster, long position, long takenAtMs) {
       this(cluster, position, takenAtMs, cluster);
     }
+
+    public BackupId withoutAncestor() {
+      return new BackupId(cluster, position, takenAtMs, 0);
+    }
+  }
+
+  public boolean isRestoredFrom(BackupId backup) {
+    return restoredFrom != null && restoredFrom.withoutAncestor().equals(backup.withoutAncestor());
   }
 
   /** As in {@link BackupId}, or 0 if the catalog was not restored. */
@@ -128,6 +137,18 @@ public record Provenance(
   /** Whether it remembers every restart since the catalog had this floor. */
   public boolean knowsRestartsSince(long floor) {
     return restarts.size() < RESTARTS_KEPT || restarts.getFirst().base() <= floor;
+  }
+
+  /** The base of the last restart, or 0. */
+  public long lastRestart() {
+    return restarts.isEmpty() ? 0 : restarts.getLast().base();
+  }
+
+  /** Whether the restart of this base, if it is not 0, is known to be of another history. */
+  public boolean lacksRestart(long base) {
+    return base != 0
+        && knowsRestartsSince(base)
+        && restarts.stream().noneMatch(each -> each.base() == base);
   }
 
   /** Whether it has had the fork that was asked for at this base. */

@@ -1,10 +1,13 @@
 package dev.tidemark.coordinator.archive;
 
+import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Problem;
+import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Periodic;
@@ -40,7 +43,9 @@ public final class ArchiveService implements AutoCloseable {
   private final Archiver.Host host;
   private final Reach reach;
   private final UnarchivedLog log;
+  private final ArchiveStore store;
   private final Archiver archiver;
+  private final FormerTenant formerTenant;
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable String lastFailure;
 
@@ -48,13 +53,24 @@ public final class ArchiveService implements AutoCloseable {
     this.host = host;
     this.reach = reach;
     this.log = log;
-    archiver = new Archiver(host, new RelayedStore(reach), log, history, System::currentTimeMillis);
+    store = new RelayedStore(reach);
+    formerTenant = new FormerTenant(store.early(0));
+    archiver = new Archiver(host, store, log, history, System::currentTimeMillis);
   }
 
   /** Starts its threads. {@code others} gives the addresses of the group's other members. */
   public void start(Wire wire, Supplier<List<String>> others) {
     repeat("archive-log", archiver::ship);
     repeat("archive-snapshots", archiver::maintain);
+    repeat(
+        "former-tenant",
+        () -> {
+          if (!log.hasAnythingToArchive()
+              && wire.level() >= FeatureLevels.SECOND
+              && !reach.count().equals(Reach.Count.NONE)) {
+            formerTenant.look(host.cluster());
+          }
+        });
     Runnable tell =
         () ->
             archiver
@@ -87,6 +103,15 @@ public final class ArchiveService implements AutoCloseable {
 
   public KeptStates keptStates() {
     return archiver;
+  }
+
+  public FormerTenant formerTenant() {
+    return formerTenant;
+  }
+
+  /** Runs a {@link StartCheck}. It blocks. */
+  public StartCheck.Finding checkStart(Supplier<CatalogImage> confirmed) throws IOException {
+    return StartCheck.run(store.early(host.cluster()), host.cluster(), confirmed);
   }
 
   private interface Step {

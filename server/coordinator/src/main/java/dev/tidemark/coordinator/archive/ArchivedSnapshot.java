@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.store.ArchiveStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -31,9 +32,28 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
    *
    * @param unbrokenSince as in {@code Provenance}
    * @param oldestUpload no file of an earlier upload epoch enters the catalog after this
+   * @param lastRestart as in {@code Provenance}, or 0 if it was not said
    */
   record Head(
-      List<String> parts, long unbrokenSince, long floor, long oldestUpload, long uploadEpoch) {
+      List<String> parts,
+      long unbrokenSince,
+      long floor,
+      long oldestUpload,
+      long uploadEpoch,
+      long lastRestart) {
+    /**
+     * Whether this snapshot, with its log up to {@code end}, has changes that a catalog lacks,
+     * though that has recorded no break since. Disks that lack a fork or a restart lack all that
+     * followed it, however long their log is ({@code ArchiveTest}).
+     */
+    boolean showsLossOf(CatalogImage catalog, long end) {
+      Provenance own = catalog.provenance();
+      if (unbrokenSince != own.unbrokenSince()) {
+        return unbrokenSince > own.unbrokenSince();
+      }
+      return catalog.position() < end || own.hasLost(end, floor) || own.lacksRestart(lastRestart);
+    }
+
     long bytes() {
       return parts.stream().mapToLong(ArchiveFiles::length).sum();
     }
@@ -66,7 +86,8 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
             image.provenance().unbrokenSince(),
             image.floor(),
             oldestUpload,
-            image.uploadEpoch());
+            image.uploadEpoch(),
+            image.provenance().lastRestart());
     return new Written(
         ArchiveFiles.write(
             store, ArchiveStore.INDEX + name + timeMs, Format.encode(head), out.last),

@@ -205,17 +205,13 @@ public final class Archiver implements KeptStates {
       ArchivedSnapshot.Head head = last.head(store);
       long archived = own.end(store).position();
       var _ = host.confirmLead(); // A node may have shown a loss meanwhile, and caused a break.
-      Provenance now = host.committed().provenance();
-      if (head.unbrokenSince() > now.unbrokenSince()) {
-        // Disks that lack the archive's fork lack all that followed it, however long their log is.
-        // Without a break, workers would take the store for a copy and refuse writes (ArchiveTest).
+      CatalogImage catalog = host.committed();
+      Provenance now = catalog.provenance();
+      if (head.showsLossOf(catalog, archived)) {
         host.foundOldDisks();
-      } else if (head.unbrokenSince() == now.unbrokenSince()) {
-        if (now.hasLost(archived, head.floor())) {
-          host.foundOldDisks();
-        } else if (now.knowsRestartsSince(head.floor())) {
-          return lastHistory;
-        }
+      } else if (head.unbrokenSince() == now.unbrokenSince()
+          && now.knowsRestartsSince(head.floor())) {
+        return lastHistory;
       }
     } catch (DamagedArchiveException e) {
       LOG.warn("The archive begins a new history, since {}", e.getMessage());

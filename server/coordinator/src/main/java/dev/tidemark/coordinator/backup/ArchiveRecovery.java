@@ -69,6 +69,7 @@ public final class ArchiveRecovery {
     Coordinators own = catalog.coordinators();
     boolean isInUse = isStoreInUse(new StoreId(own.group(), live.provenance().store()));
     var reader = new ArchiveReader(store.archive(), catalog.archiveEnds());
+    var succession = Succession.begin(catalog, own.group(), store, assumed.stopped());
     ArchivedState state = reader.read(wanted);
     if (!(isInUse && state.isConfirmed()) && !assumed.complete()) {
       throw unconfirmed(state, isInUse);
@@ -81,7 +82,6 @@ public final class ArchiveRecovery {
     var manifest =
         new Manifest(
             image, state.timeMs(), state.cluster(), store.tenancy().addresses(state.cluster()));
-    var succession = new Succession(catalog, own.group(), store, assumed.stopped());
     List<Long> marked = store.tenancy().marked();
     Set<Long> old = replaced(state.cluster(), marked, own);
     succession.requireStopped(old);

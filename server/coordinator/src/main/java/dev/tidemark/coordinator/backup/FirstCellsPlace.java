@@ -60,10 +60,13 @@ record FirstCellsPlace(
     beside.addAll(running);
     // It may have answered an earlier restore while it was empty, after one into it had failed.
     beside.remove(cluster);
+    // A trial copy may later get a node's address, and that node's clients must not write to it.
+    Provenance.BackupId source =
+        running.contains(manifest.id().cluster()) ? manifest.id().withoutAncestor() : manifest.id();
     return manifest
         .catalog()
         .replacing(replaced)
-        .with(Provenance.ofRestore(manifest.id(), List.copyOf(beside)));
+        .with(Provenance.ofRestore(source, List.copyOf(beside)));
   }
 
   private void tellOfStopped(CellSurvey survey, List<Coordinators> old, CatalogImage live) {

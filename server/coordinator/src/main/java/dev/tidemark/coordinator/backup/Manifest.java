@@ -64,7 +64,7 @@ public record Manifest(
     if (Objects.equals(cluster, liveCluster)) {
       return Provenance.continues(live, catalog);
     }
-    return id().equals(live.provenance().restoredFrom())
+    return live.provenance().isRestoredFrom(id())
         && CellDirectory.idOf(live).name().equals(CellDirectory.idOf(catalog).name())
         && sharesACollectionWith(live);
   }

@@ -70,7 +70,7 @@ public final class Recovery {
     var earlier = new EarlierRestores(from, store.tenancy(), own, manifest.coordinators().group());
     long base = Restore.base(unixTimeMs.getAsLong());
     earlier.requireBelow(base, live);
-    var succession = new Succession(catalog, cluster, store, assumeStopped);
+    var succession = Succession.begin(catalog, cluster, store, assumeStopped);
     var place =
         new FirstCellsPlace(catalog, cluster, base, manifest, earlier.heirs(), assumeStopped);
     place.require(live);

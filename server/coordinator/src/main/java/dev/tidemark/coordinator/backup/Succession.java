@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.coordinator.archive.ArchiveReader;
 import dev.tidemark.coordinator.cells.Eviction;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
@@ -10,12 +11,31 @@ import dev.tidemark.store.Tenancy;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** How a restore takes a store from other clusters. It takes none from one that may be running. */
-record Succession(LiveCatalog catalog, long cluster, ObjectStore store, boolean assumeStopped) {
+/**
+ * How a restore takes a store from other clusters. It takes none from one that may be running.
+ *
+ * @param archived where each cluster's archive ended when the restore began
+ */
+record Succession(
+    LiveCatalog catalog,
+    long cluster,
+    ObjectStore store,
+    boolean assumeStopped,
+    Map<Long, String> archived) {
+
+  static Succession begin(
+      LiveCatalog catalog, long cluster, ObjectStore store, boolean assumeStopped)
+      throws IOException {
+    Map<Long, String> archived = new ArchiveReader(store.archive()).lastFiles();
+    return new Succession(catalog, cluster, store, assumeStopped, archived);
+  }
+
   /**
    * The clusters that the store must be taken from, which are stopped. Two clusters with the same
    * files would each delete what the other still needs. It changes nothing.
@@ -61,10 +81,22 @@ record Succession(LiveCatalog catalog, long cluster, ObjectStore store, boolean 
 
   /** One that has started or woken since the last look has not seen its note. */
   private void leaveNotes(Set<Long> tenants) throws IOException {
+    requireNothingArchived(tenants);
     for (long tenant : tenants) {
       store.tenancy().evict(tenant);
     }
     requireStopped(tenants);
+    requireNothingArchived(tenants);
+  }
+
+  /** Coordinators that this command cannot reach still show in the store that they take writes. */
+  private void requireNothingArchived(Set<Long> tenants) throws IOException {
+    Map<Long, String> now = new ArchiveReader(store.archive()).lastFiles();
+    if (tenants.stream().anyMatch(each -> !Objects.equals(now.get(each), archived.get(each)))) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "the cluster that had this store has added to its archive since this restore began. Stop its coordinators, and run this again");
+    }
   }
 
   void requireStopped(Set<Long> tenants) throws IOException {

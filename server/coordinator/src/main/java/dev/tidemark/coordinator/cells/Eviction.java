@@ -8,6 +8,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
+import dev.tidemark.wire.Failures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -141,13 +142,23 @@ public final class Eviction implements Witness {
     }
   }
 
-  /** While it is unsure, asks another member whether that one {@link #isSure}. */
+  /**
+   * While it is unsure, asks another member whether that one {@link #isSure}.
+   *
+   * <p>A member of the release before does not know the question, and answers calls whether or not
+   * it has slept. One that has only started takes it for sure, or an upgrade during an outage of
+   * the store would stop a group that was serving. One that has slept itself does not.
+   */
   void askIfUnsure(Supplier<CompletableFuture<Boolean>> member) {
     long asked = wakings();
     if (!evicted && !isSure()) {
       var _ =
           member
               .get()
+              .exceptionally(
+                  failure ->
+                      asked == 0
+                          && Failures.refusal(failure).code() == ErrorCode.METHOD_NOT_ALLOWED)
               .thenAccept(
                   sure -> {
                     if (sure) {

@@ -104,7 +104,6 @@ class ArchiveTest {
   }
 
   @Test
-  @KnownBug(id = "RESTORE-22", fails = "starts that were found to lack changes")
   void itTellsAGroupThatReturnsToLongerDisksThatItNeverSaw() throws IOException {
     writeFor(2);
     CatalogImage archived = group.catalog.image();

@@ -34,6 +34,9 @@ final class MemoryArchive implements ArchiveStore {
                 .takeWhile(key -> key.startsWith(list.folder()));
         return new ArchiveRequest.Reply(false, new byte[0], keys.limit(list.limit()).toList());
       }
+      case ArchiveRequest.EarlyRead early -> {
+        return serve(early.read());
+      }
       case ArchiveRequest.Put put -> {
         if (put.follows() != null && !files.containsKey(put.follows())) {
           return ArchiveRequest.Reply.MISSING;

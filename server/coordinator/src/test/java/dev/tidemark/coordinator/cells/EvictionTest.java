@@ -5,7 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.group.Member;
-import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import org.junit.jupiter.api.Test;
 
 class EvictionTest {
   private static final CompletableFuture<List<String>> DOWN = failedFuture(new IOException());
+
+  private static final CompletableFuture<Boolean> UNKNOWN_QUESTION =
+      failedFuture(new TidemarkException(ErrorCode.METHOD_NOT_ALLOWED, "no such method"));
 
   private CompletableFuture<List<String>> notes = DOWN;
 
@@ -107,12 +111,23 @@ class EvictionTest {
   }
 
   @Test
-  @KnownBug(id = "UPGRADE-7", fails = "an upgraded member's obstacle")
   void oneThatIsUpgradedDuringAStoreOutageAnswersThoughTheOthersDoNotKnowTheQuestion() {
     var eviction = new Eviction((_, _) -> DOWN, () -> true, () -> false, List.of());
     eviction.tick(7, List.of(), 0);
-    eviction.askIfUnsure(() -> failedFuture(new IOException("no such method")));
+    eviction.askIfUnsure(() -> UNKNOWN_QUESTION);
     assertThat(eviction.obstacle()).as("an upgraded member's obstacle").isEmpty();
+  }
+
+  @Test
+  void aSilentMemberVouchesForNobodyAndAnOldOneForNobodyWhoHasSlept() {
+    var clock = new AtomicLong();
+    var eviction = new Eviction((_, _) -> DOWN, () -> true, () -> false, List.of(clock::get));
+    eviction.askIfUnsure(() -> failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, "down")));
+    assertThat(eviction.obstacle()).isPresent();
+
+    clock.addAndGet(Eviction.SLEEP_MS);
+    eviction.askIfUnsure(() -> UNKNOWN_QUESTION);
+    assertThat(eviction.obstacle()).isPresent();
   }
 
   @Test

@@ -52,6 +52,16 @@ public interface ArchiveStore {
     }
   }
 
+  /** This archive, by {@link ArchiveRequest.EarlyRead}. */
+  default ArchiveStore early(long markedBy) {
+    return read -> serve(new ArchiveRequest.EarlyRead(markedBy, read));
+  }
+
+  /** The {@linkplain ObjectStore#claimKey claims} that are in the store. */
+  default List<String> claims() throws IOException {
+    return list(ObjectStore.CLUSTERS, "", "~");
+  }
+
   /** The clusters that have a mark in the store. */
   default List<Long> marked() throws IOException {
     return list(StoreId.FOLDER, "", "~").stream()

@@ -36,7 +36,7 @@ public final class ObjectStore implements Closeable {
   private static final String RESTORED = "restored/";
 
   /** Holds one file for each cluster that has used the store. */
-  private static final String CLUSTERS = "clusters/";
+  static final String CLUSTERS = "clusters/";
 
   /** A running cluster renews its claim this often, should it have been deleted. */
   public static final Duration CLAIM_PERIOD = Duration.ofSeconds(3);
@@ -393,7 +393,7 @@ public final class ObjectStore implements Closeable {
 
   /** An archive that saves files only while {@code isInUse} passes. */
   public ArchiveStore archive(Check isInUse) {
-    return new ArchiveFolders(backend, isInUse);
+    return new ArchiveFolders(backend, unconfined, new MarkFinder(unconfined), isInUse);
   }
 
   public Tenancy tenancy() {

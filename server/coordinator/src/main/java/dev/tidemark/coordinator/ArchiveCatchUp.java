@@ -1,0 +1,96 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.archive.ArchiveService;
+import dev.tidemark.coordinator.archive.StartCheck;
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Restore;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Acts on the leader's {@link StartCheck}. The group plans nothing until that is done. */
+final class ArchiveCatchUp {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveCatchUp.class);
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record Failure(long term, String why) {}
+
+  private final ArchiveService archive;
+  private final ReplicatedLog log;
+  private final CatalogReplica replica;
+  private final Consumer<String> orderBreak;
+  private volatile @Nullable Failure failure;
+
+  ArchiveCatchUp(
+      ArchiveService archive,
+      ReplicatedLog log,
+      CatalogReplica replica,
+      Consumer<String> orderBreak) {
+    this.archive = archive;
+    this.log = log;
+    this.replica = replica;
+    this.orderBreak = orderBreak;
+  }
+
+  /** Says whether the group may go on with its catalog. Otherwise it is to be run again. */
+  CompletableFuture<Boolean> run(long term) {
+    return CompletableFuture.supplyAsync(
+        () -> attempt(term), Thread.ofPlatform().daemon().name("start-check")::start);
+  }
+
+  private boolean attempt(long term) {
+    try {
+      boolean goesOn = check(term);
+      failure = null;
+      return goesOn;
+    } catch (IOException | RuntimeException e) {
+      String why = "the group has restarted, and must first read its archive: " + e.getMessage();
+      if (failure == null) {
+        LOG.info("The leader waits, since {}", why);
+      }
+      failure = new Failure(term, why);
+      LockSupport.parkNanos(RETRY_NANOS);
+      return false;
+    }
+  }
+
+  private boolean check(long term) throws IOException {
+    long position = replica.position();
+    StartCheck.Finding finding = archive.checkStart(() -> confirmed(term));
+    switch (finding) {
+      case StartCheck.NoLoss _ -> {}
+      case StartCheck.Lost _ -> orderBreak.accept("the archive has changes that it lacks");
+      case StartCheck.Behind(CatalogImage archived, long timeMs) -> {
+        long base = Restore.base(System.currentTimeMillis());
+        var entry = new LogEntry.CaughtUp(position, archived, base);
+        if (log.append(Format.encodeSharing(entry)).join()) {
+          LOG.error(
+              "A majority has started on older copies of its disks, and has caught up from the"
+                  + " archive. Any change after {} is lost, so replay those from their source",
+              Instant.ofEpochMilli(timeMs));
+        }
+      }
+    }
+    return !(finding instanceof StartCheck.Behind) && log.leadingTerm() == term;
+  }
+
+  private CatalogImage confirmed(long term) {
+    var _ = log.confirm(term).join();
+    return replica.image();
+  }
+
+  Optional<String> warning() {
+    return Optional.ofNullable(failure)
+        .filter(last -> last.term() == log.leadingTerm())
+        .map(Failure::why);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tidemark.coordinator.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.Breaks;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.known.KnownBug;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class StartCheckTest {
+  private final ArchivingGroup group = new ArchivingGroup(Duration.ZERO, 1 << 20);
+
+  @BeforeEach
+  void archiveAShop() throws IOException {
+    group.create("shop");
+    group.second();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void disksFromAnyEarlierMomentAreGivenAllThatWasArchived(int seed) throws IOException {
+    var dice = new Random(seed);
+    var copies = new ArrayList<CatalogImage>();
+    for (int step = 0; step < 25; step++) {
+      copies.add(group.catalog.image());
+      switch (dice.nextInt(9)) {
+        case 0 -> group.startOn(group.catalog);
+        case 1 -> group.startOn(Breaks.forced(group.catalog.image(), Restore.base(group.nowMs)));
+        case 2 -> group.elect(dice.nextInt(3));
+        case 3 -> group.seal("shop");
+        case 4 -> group.publish("shop");
+        default -> group.append("shop");
+      }
+      assertThat(check(group.catalog.image())).isEqualTo(new StartCheck.NoLoss());
+      group.second();
+      assertThat(check(group.catalog.image())).isEqualTo(new StartCheck.NoLoss());
+    }
+
+    for (CatalogImage copy : copies) {
+      assertThat(check(copy))
+          .isInstanceOfSatisfying(
+              StartCheck.Behind.class,
+              found ->
+                  assertThat(Format.encode(found.archived()))
+                      .isEqualTo(Format.encode(group.catalog.image())));
+    }
+  }
+
+  @Test
+  void disksWithWritesOfTheirOwnAreNotOverwritten() throws IOException {
+    CatalogImage common = group.catalog.image();
+    group.append("shop");
+    CatalogImage shorter = group.catalog.image();
+    IntStream.range(0, 20).forEach(_ -> group.append("shop"));
+    CatalogImage longer = group.catalog.image();
+    group.startOn(new Catalog(common));
+    group.append("shop");
+    group.second();
+
+    assertThat(check(shorter)).isEqualTo(new StartCheck.Lost());
+    assertThat(check(longer)).isEqualTo(new StartCheck.Lost());
+  }
+
+  @Test
+  void aDamagedArchiveStillShowsTheLoss() throws IOException {
+    CatalogImage copy = group.catalog.image();
+    group.append("shop");
+    group.second();
+    group.store.keys("archive/.*snapshot").forEach(group.store.files::remove);
+
+    assertThat(check(copy)).isEqualTo(new StartCheck.Lost());
+  }
+
+  @Test
+  void aStoreThatIsDownIsNoSignThatNothingWasLost() {
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                StartCheck.run(
+                    _ -> {
+                      throw new IOException("down");
+                    },
+                    group.cluster,
+                    group.catalog::image));
+  }
+
+  @Test
+  @KnownBug(id = "LOG-33", fails = "a copy that lacks a write")
+  void aCopyIsFoundOutThoughTheArchiveNeverHadWhatItLacks() throws IOException {
+    CatalogImage copy = group.catalog.image();
+    group.append("shop");
+
+    assertThat(check(copy)).as("a copy that lacks a write").isNotEqualTo(new StartCheck.NoLoss());
+  }
+
+  private StartCheck.Finding check(CatalogImage disks) throws IOException {
+    return StartCheck.run(group.store, group.cluster, () -> disks);
+  }
+}
