@@ -43,7 +43,12 @@ Timestamps are the only order that Kafka has across partitions. If producers' cl
 
 A consumer's fetch-ahead could answer such a check from before the loss, so `Cursor` fetches twice in that case. A running consumer would also ignore a cluster whose epochs have gone back, so one that stalls is replaced.
 
-## What it cannot show
+## What the collection remembers
 
-- Without bookmarks, nothing says what Kafka had: [FEED-17](bugs/FEED-17.md).
-- A collection does not say how far a source had come before a rollback: [FEED-16](bugs/FEED-16.md).
+The feeder first kept all its evidence in its bookmarks. A second feeder, a killed one and one without bookmarks each lacked some ([FEED-16](bugs/FEED-16.md) to [FEED-18](bugs/FEED-18.md)). Now the collection keeps three things beside its positions: a mark of each one's record, how far each had come, and an id of its history, which a write can name.
+
+| option for the mark | flaw |
+| --- | --- |
+| Put it in the position's low bits. | Saved positions, and those that operators set, are plain offsets. |
+| A second map beside the positions. | Checkpoints, drafts, withdrawals and backups each copy positions, and each would have to copy it too. |
+| **One more entry among the positions, tied to its position's value.** | Chosen. |

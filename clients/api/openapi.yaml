@@ -1324,6 +1324,8 @@ components:
       description: >-
         Saves a stream's position with the change. A write at or below the saved position is
         answered as a duplicate, and is not saved. With `after`, it gets 409 unless that is the saved one.
+        Then may come `history`, with which it gets 409 unless that is the id of `source_history`,
+        and `mark`, which is any 32-bit number to be kept with the position.
       schema: {type: string}
       example: feed-3=1042; after=1041
     write_token:
@@ -2285,6 +2287,24 @@ components:
           type: object
           description: The saved position of each stream.
           additionalProperties: {$ref: '#/components/schemas/Position'}
+        source_history:
+          type: object
+          description: Absent until an upgrade is finalized.
+          required: [id, marks]
+          properties:
+            id:
+              description: It changes whenever the rows may have gone back.
+              $ref: '#/components/schemas/Position'
+            marks:
+              type: object
+              description: The mark of each saved position that came with one.
+              additionalProperties: {$ref: '#/components/schemas/Position'}
+            furthest:
+              type: object
+              description: >-
+                How far each stream had come that a rollback or a publish moved back. Absent if the
+                collection cannot say.
+              additionalProperties: {$ref: '#/components/schemas/Position'}
         rows:
           description: >-
             The exact count at current. Absent while some shard has no copy that serves it, or while

@@ -49,10 +49,6 @@
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-known</artifactId>
-    </dependency>
   </dependencies>
 
   <build>

@@ -1,62 +1,34 @@
 package dev.tidemark.feeder;
 
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import org.apache.kafka.clients.ApiVersions;
-import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.DefaultHostResolver;
-import org.apache.kafka.clients.ManualMetadataUpdater;
-import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.clients.NetworkClientUtils;
-import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.LogContext;
-import org.apache.kafka.common.utils.Time;
 
 /**
  * Fetches single batches as a broker keeps them. To a consumer, a transaction's marker looks just
- * like a batch whose one record a compaction has removed ({@code KafkaFaultsTest}). Only the layer
- * below it shows headers, and that is no public API of Kafka's, so its use is kept to this class.
+ * like a batch whose one record a compaction has removed ({@code KafkaFaultsTest}).
  */
 final class BatchHeaders {
-  private static final String NAME = "batch-headers";
-  private static final int TIMEOUT_MS = Math.toIntExact(Cursor.PATIENCE.toMillis());
-
   private final Topic topic;
-  private final NetworkClient network;
+  private final Brokers brokers;
   private final Map<TopicPartition, Node> leaders = new HashMap<>();
 
   BatchHeaders(Properties kafka, Topic topic) {
     this.topic = topic;
-    network =
-        ClientUtils.createNetworkClient(
-            new AdminClientConfig(kafka),
-            kafka.getProperty(AdminClientConfig.CLIENT_ID_CONFIG, NAME),
-            new Metrics(),
-            NAME,
-            new LogContext(),
-            new ApiVersions(),
-            Time.SYSTEM,
-            1,
-            TIMEOUT_MS,
-            new ManualMetadataUpdater(),
-            new DefaultHostResolver());
+    brokers = new Brokers(kafka);
   }
 
   /** The batch that has this offset, or else the next one. It fails as a consumer would. */
@@ -106,16 +78,6 @@ final class BatchHeaders {
     var fetch =
         FetchRequest.Builder.forConsumer(
             ApiKeys.FETCH.latestVersion(), 0, 1, Map.of(partition, wanted));
-    try {
-      if (!NetworkClientUtils.awaitReady(network, leader, Time.SYSTEM, TIMEOUT_MS)) {
-        throw new TimeoutException("cannot connect to " + leader);
-      }
-      var request =
-          network.newClientRequest(leader.idString(), fetch, Time.SYSTEM.milliseconds(), true);
-      return (FetchResponse)
-          NetworkClientUtils.sendAndReceive(network, request, Time.SYSTEM).responseBody();
-    } catch (IOException e) {
-      throw new NetworkException(e);
-    }
+    return (FetchResponse) brokers.ask(leader, fetch);
   }
 }

@@ -37,9 +37,9 @@ record Bookmark(
                     0,
                     0,
                     Track.NO_CHANGE,
-                    false,
                     Map.of(),
-                    Map.of()));
+                    Map.of(),
+                    null));
           });
       tracks.keySet().removeIf(name -> !Chunk.isCollection(name));
       return new Bookmark(FORMAT, offset, null, tracks);

@@ -10,18 +10,21 @@ import dev.tidemark.feeder.SourceWriter.Outcome;
 import dev.tidemark.feeder.SourceWriter.Rejected;
 import dev.tidemark.feeder.SourceWriter.Saved;
 import dev.tidemark.feeder.SourceWriter.Write;
+import dev.tidemark.model.SourceHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides one collection's next call. It has one under way at most, so batches grow by themselves
- * under load. It does no I/O.
+ * under load. Its only I/O is that of its {@link Merge}.
  *
  * <pre>
  * UNSURE   asks where the collection is     to SURE, ABSENT or RESTING
@@ -42,17 +45,23 @@ final class CollectionFeed {
   }
 
   final String name;
+  private final Merge merge;
   private final List<Track> tracks = new ArrayList<>();
   private State state = State.UNSURE;
   private boolean calling;
   private boolean grewDuringCall;
-  private boolean justAsked;
 
   /** Whether it has had to rest since it last got on. Others do not wait for such a one. */
   private boolean failing;
 
-  /** Whether it has been out of touch since it last asked, as before a start. */
-  private boolean wasAway = true;
+  /** How many of the tracks it last asked about. A new one is not written before it has. */
+  private int askedAbout;
+
+  /** The {@link SourceHistory#id} that the tracks' positions are of. */
+  private long history;
+
+  /** A record that is skipped or held once the collection has said where it is. */
+  private @Nullable Rejected refused;
 
   private @Nullable Conflict conflict;
 
@@ -61,7 +70,8 @@ final class CollectionFeed {
 
   private int roomLimit = MAX_RECORDS;
 
-  CollectionFeed(String name) {
+  CollectionFeed(String name, Merge merge) {
+    this.merge = merge;
     this.name = name;
   }
 
@@ -113,6 +123,10 @@ final class CollectionFeed {
     if (calling) {
       return Optional.empty();
     }
+    if (state == State.SURE && askedAbout < tracks.size()) {
+      state = State.UNSURE;
+    }
+    askedAbout = tracks.size();
     Optional<Call> call =
         switch (state) {
           case UNSURE -> Optional.of(ask());
@@ -121,38 +135,46 @@ final class CollectionFeed {
         };
     calling = call.isPresent();
     grewDuringCall = false;
-    justAsked = false;
     return call;
   }
 
   private Optional<Call> nextWrite() {
     behind().forEach(Track::findNext);
     List<Track> behind = behind();
-    Track track = Merge.oldest(behind).orElse(null);
-    if (track == null) {
+    Track oldest = Merge.oldest(behind).orElse(null);
+    if (oldest == null || !oldest.partition.window.covers(oldest.next())) {
       return Optional.empty();
     }
-    List<Entry> batch =
-        Merge.batch(track, behind, track.partition.ordered, Math.min(searchLimit, roomLimit));
-    if (batch.isEmpty()) {
+    if (history == 0 && tracks.size() > 1) {
+      // A write could pass a rollback that has moved only another partition's position.
+      rest("its key is in several partitions, whose order needs `tidemark upgrade finalize`");
       return Optional.empty();
     }
-    return Optional.of(
-        isSpread() && !justAsked ? ask() : new Write(track, track.position(), batch));
+    for (Track track : Stream.concat(Stream.of(oldest), behind.stream()).distinct().toList()) {
+      long ordered = track.partition.ordered;
+      if (track.next() >= ordered) {
+        return Optional.empty();
+      }
+      List<Entry> batch =
+          merge.batch(track, behind, Math.min(searchLimit, roomLimit)).stream()
+              .takeWhile(entry -> entry.offset() < ordered)
+              .toList();
+      if (!batch.isEmpty()) {
+        return Optional.of(new Write(track, track.position(), history, batch));
+      }
+    }
+    rest(
+        ("the next record of each of its partitions has a row with an older record in another, so no"
+                + " order suits both offsets and timestamps. Save offset %d of %s yourself, with the"
+                + " header 'Tidemark-Source: %s=%d', and check its rows once the feeder has caught up")
+            .formatted(
+                oldest.next(), oldest.partition.id, oldest.partition.source, oldest.next() + 1));
+    return Optional.empty();
   }
 
   Ask ask() {
-    long heard = tracks.stream().mapToLong(Track::change).max().orElse(Track.NO_CHANGE);
-    long id = tracks.stream().mapToLong(Track::id).max().orElse(0);
-    return new Ask(name, id, wasAway ? heard : Track.NO_CHANGE);
-  }
-
-  /**
-   * A write notices a rollback only if that has moved its own source's position. So a key in
-   * several partitions asks for all positions around each write ({@code CollectionFeedTest}).
-   */
-  private boolean isSpread() {
-    return tracks.size() > 1;
+    long heard = tracks.stream().mapToLong(Track::change).min().orElse(Track.NO_CHANGE);
+    return new Ask(name, tracks.stream().mapToLong(Track::id).min().orElse(0), heard);
   }
 
   void take(Outcome outcome) {
@@ -160,7 +182,7 @@ final class CollectionFeed {
     switch (outcome) {
       case Found found -> found(found);
       case Saved saved -> saved(saved.write(), saved.change());
-      case Rejected rejected -> rejected(rejected.write(), rejected.why());
+      case Rejected rejected -> rejected(rejected);
       case Conflict met -> {
         conflict = met;
         state = State.UNSURE;
@@ -173,38 +195,40 @@ final class CollectionFeed {
         if (failed.call() instanceof Write write) {
           roomLimit = Math.ceilDiv(write.entries().size(), 2);
         }
-        wasAway = true;
         rest(failed.why());
       }
     }
   }
 
   private void found(Found found) {
-    Map<String, Long> positions = found.positions();
-    ToLongFunction<Track> saved = track -> positions.getOrDefault(track.partition.source, 0L);
-    List<Track> moved =
-        tracks.stream().filter(it -> saved.applyAsLong(it) != it.position()).toList();
-    boolean wentBack = moved.stream().anyMatch(it -> saved.applyAsLong(it) < it.position());
-    Conflict unexplained = moved.isEmpty() ? conflict : null;
-    conflict = null;
-    if (wentBack && tracks.stream().anyMatch(it -> it.isUnconfirmed() && !moved.contains(it))) {
-      rest(
-          "it has lost one partition's records, and has later ones of another. Roll it back"
-              + " again, so that all can be saved in order");
-    } else if (unexplained != null) {
-      rest(unexplained.why());
-    } else {
-      for (Track track : tracks) {
-        track.foundAt(saved.applyAsLong(track), found.id(), found.change());
-      }
-      state = State.SURE;
-      justAsked = true;
-      wasAway = false;
+    if (askedAbout < tracks.size()) {
+      return;
     }
+    ToLongFunction<Track> saved =
+        track -> found.positions().getOrDefault(track.partition.source, 0L);
+    Map<String, Long> furthest = Objects.requireNonNullElse(found.history().furthest(), Map.of());
+    boolean isAsBelieved =
+        history == found.history().id()
+            && tracks.stream().allMatch(it -> saved.applyAsLong(it) == it.position());
+    for (Track track : tracks) {
+      track.foundAt(
+          saved.applyAsLong(track),
+          furthest.getOrDefault(track.partition.source, 0L),
+          found.id(),
+          found.change());
+    }
+    history = found.history().id();
+    state = State.SURE;
+    if (isAsBelieved && conflict != null) {
+      rest(conflict.why());
+    } else if (isAsBelieved && refused != null) {
+      skipOrHold(refused.write(), refused.why());
+    }
+    conflict = null;
+    refused = null;
   }
 
   private void saved(Write write, long change) {
-    state = isSpread() ? State.UNSURE : State.SURE;
     write.track().saved(write.entries(), change);
     failing = false;
     searchLimit = Math.min(MAX_RECORDS, 2 * searchLimit);
@@ -213,12 +237,21 @@ final class CollectionFeed {
   }
 
   /** One bad line gets a whole write refused, and must not stop the feed. */
-  private void rejected(Write write, String why) {
+  private void rejected(Rejected rejected) {
+    int records = rejected.write().entries().size();
+    if (records > 1) {
+      searchLimit = records / 2;
+    } else {
+      // Lines are judged before positions, so this refusal may hide a rollback.
+      refused = rejected;
+      state = State.UNSURE;
+    }
+  }
+
+  private void skipOrHold(Write write, String why) {
     Track track = write.track();
     Entry entry = write.entries().getFirst();
-    if (write.entries().size() > 1) {
-      searchLimit = write.entries().size() / 2;
-    } else if (track.mayHaveSaved(entry)) {
+    if (track.mayHaveSaved(entry)) {
       rest(
           ("it may once have saved offset %d of %s, and now refuses it: %s. Give it back the"
                   + " fields that it had. Or, to skip the record, make any write to it with the"
@@ -232,8 +265,6 @@ final class CollectionFeed {
     } else {
       LOG.warn("Skipped offset {} of {}: {}", entry.offset(), track.partition.source, why);
       track.skip(entry);
-      // Lines are judged before positions, so this refusal may hide a rollback.
-      state = State.UNSURE;
     }
   }
 

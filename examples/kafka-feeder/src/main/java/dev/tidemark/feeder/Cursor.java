@@ -10,7 +10,9 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -62,8 +64,9 @@ final class Cursor {
   }
 
   /**
-   * Replaces a consumer that has stalled. After Kafka has started on older disks, its leader epochs
-   * are lower, and a consumer that has seen higher ones ignores it ({@code KafkaFaultsTest}).
+   * Replaces a consumer that has stalled, or that may be asking a former leader. After Kafka has
+   * started on older disks, its leader epochs are lower, and a consumer that has seen higher ones
+   * ignores it ({@code KafkaFaultsTest}).
    */
   static Consumer<String, byte[]> replace(
       Consumer<String, byte[]> stalled, Supplier<Consumer<String, byte[]>> connect) {
@@ -83,7 +86,13 @@ final class Cursor {
 
   private Chunk fetch(TopicPartition partition, long from) {
     consumer.seek(partition, from);
-    var records = consumer.poll(PATIENCE).records(partition);
+    List<ConsumerRecord<String, byte[]>> records;
+    try {
+      records = consumer.poll(PATIENCE).records(partition);
+    } catch (OffsetOutOfRangeException e) {
+      consumer = replace(consumer, connect);
+      throw e;
+    }
     long to = consumer.position(partition, PATIENCE);
     prefetched.put(partition, to);
     if (to == from) {

@@ -1,6 +1,7 @@
 package dev.tidemark.feeder;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.feeder.SourceWriter.Call;
 import dev.tidemark.feeder.SourceWriter.Failed;
 import dev.tidemark.feeder.SourceWriter.Found;
 import dev.tidemark.feeder.SourceWriter.Outcome;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.RetriableException;
@@ -36,6 +38,7 @@ public final class Feeder {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(10);
   private static final Duration RETRY_EVERY = Duration.ofSeconds(2);
   private static final Duration BUSY_WAIT = Duration.ofMillis(5);
+  private static final Duration KAFKA_BACKOFF = Duration.ofMillis(250);
   private static final Duration IDLE_WAIT = Duration.ofSeconds(1);
 
   private final TopicReader reader;
@@ -79,7 +82,9 @@ public final class Feeder {
   }
 
   private void run() {
-    reader.lookAtTopic();
+    while (reader.partitions().isEmpty()) {
+      askKafka(reader::lookAtTopic);
+    }
     while (true) {
       askKafka(this::scan);
       takeOutcomes();
@@ -100,7 +105,9 @@ public final class Feeder {
     }
     for (Track track :
         reader.scan(active.isEmpty() && !reader.isOrdering() ? IDLE_WAIT : BUSY_WAIT)) {
-      CollectionFeed feed = feeds.computeIfAbsent(track.collection, CollectionFeed::new);
+      CollectionFeed feed =
+          feeds.computeIfAbsent(
+              track.collection, name -> new CollectionFeed(name, new Merge(reader::read)));
       feed.follow(track);
       active.add(feed);
     }
@@ -125,7 +132,7 @@ public final class Feeder {
   private Outcome verified(CollectionFeed feed, Outcome outcome) {
     try {
       if (outcome instanceof Found found) {
-        reader.verifyPositions(feed, found.positions());
+        reader.verifyPositions(feed, found.positions(), found.history().marks());
         if (found.wasReplaced()) {
           reader.doubtBacklog(feed);
         }
@@ -160,16 +167,14 @@ public final class Feeder {
       if (calls.size() == CALLS_AT_ONCE) {
         return;
       }
-      feed.nextCall()
-          .ifPresent(
-              call -> {
-                calls.put(
-                    feed,
-                    CompletableFuture.supplyAsync(
-                        () -> writer.make(call), Thread::startVirtualThread));
-                active.addLast(feed);
-              });
+      askKafka(() -> feed.nextCall().ifPresent(call -> start(feed, call)));
     }
+  }
+
+  private void start(CollectionFeed feed, Call call) {
+    calls.put(
+        feed, CompletableFuture.supplyAsync(() -> writer.make(call), Thread::startVirtualThread));
+    active.addLast(feed);
   }
 
   private static void askKafka(Runnable step) {
@@ -177,6 +182,7 @@ public final class Feeder {
       step.run();
     } catch (RetriableException e) {
       LOG.warn("Will ask Kafka again: {}", e.toString());
+      LockSupport.parkNanos(KAFKA_BACKOFF.toNanos());
     }
   }
 }

@@ -6,7 +6,9 @@ import java.util.Properties;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows that what was read is a whole piece of the log that was read before, or throws. A consumer
@@ -80,12 +82,17 @@ final class LogCheck {
     }
   }
 
-  /** A position that this feeder did not write must follow one of its collection's records. */
-  void verifyPosition(Track track, long position) {
+  /**
+   * A position that this feeder did not write must follow one of its collection's records: the very
+   * one that was saved, if it has a mark.
+   */
+  void verifyPosition(Track track, long position, @Nullable Long mark) {
     long at = position - 1;
     try {
       Chunk now = uncommitted.read(track.partition.id, at).below(position);
-      if (now.records().stream().noneMatch(record -> track.collection.equals(record.key()))) {
+      List<Entry> own = now.byCollection().getOrDefault(track.collection, List.of());
+      if (now.records().stream().noneMatch(record -> track.collection.equals(record.key()))
+          || (mark != null && own.stream().noneMatch(entry -> entry.mark() == mark))) {
         throw truncated(track.partition, at);
       }
     } catch (OffsetOutOfRangeException _) {
@@ -99,13 +106,19 @@ final class LogCheck {
     return CannotGoOnException.expired(partition, offset);
   }
 
-  /** For an offset that is out of range: where the log starts, if that is the reason. */
+  /**
+   * For an offset that is out of range: where the log starts, if that is the reason. If the leader
+   * has the offset, a former one may have answered, and the last record's mark will tell.
+   */
   private long startPast(Partition partition, long offset) {
     long start = topic.startOf(partition.id);
-    if (start <= offset) {
-      throw truncated(partition, offset);
+    if (start > offset) {
+      return start;
     }
-    return start;
+    if (partition.last() != null && offset <= topic.endOf(partition.id)) {
+      throw new NotLeaderOrFollowerException(partition.id + " has a new leader");
+    }
+    throw truncated(partition, offset);
   }
 
   private CannotGoOnException truncated(Partition partition, long offset) {

@@ -5,18 +5,20 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.SourceHistory;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Makes the feeder's calls to Tidemark, on any thread. Each write bears its <i>position</i>, which
- * is the offset after its last record, and the position that it follows. The collection takes it
- * only if it is at exactly that one. So if the feeder is wrong about a collection, after a crash, a
- * rollback or another feeder's write, nothing is saved.
+ * is the offset after its last record, the position that it follows, and the history in which it
+ * was planned. The collection takes it only if it is at exactly those. So if the feeder is wrong
+ * about a collection, after a crash, a rollback or another feeder's write, nothing is saved.
  */
 final class SourceWriter {
   sealed interface Call {}
@@ -25,16 +27,17 @@ final class SourceWriter {
    * Asks for a collection's positions.
    *
    * @param id the id that it was last found with, or 0
-   * @param since unless it is {@link Track#NO_CHANGE}, also asks whether the rows were replaced
-   *     after this change
+   * @param since the change that it was last found at, or {@link Track#NO_CHANGE}
    */
   record Ask(String collection, long id, long since) implements Call {}
 
-  record Write(Track track, long after, List<Entry> entries) implements Call {}
+  record Write(Track track, long after, long history, List<Entry> entries) implements Call {}
 
   sealed interface Outcome {}
 
-  record Found(Map<String, Long> positions, long id, long change, boolean wasReplaced)
+  /** If it {@code wasReplaced}, its sources may have been further than its history says. */
+  record Found(
+      Map<String, Long> positions, SourceHistory history, long id, long change, boolean wasReplaced)
       implements Outcome {}
 
   record Saved(Write write, long change) implements Outcome {}
@@ -75,38 +78,44 @@ final class SourceWriter {
 
   private Found find(Ask ask) {
     CollectionStatus status = tidemark.admin().status(ask.collection());
-    boolean hasChanged = ask.since() != Track.NO_CHANGE && status.saved() != ask.since();
+    SourceHistory history =
+        Objects.requireNonNullElse(status.sourceHistory(), SourceHistory.UNKNOWN);
     return new Found(
         status.sources(),
+        history,
         status.id(),
         status.saved(),
-        hasChanged && wasReplaced(ask, rulesOf(ask.collection())));
+        status.saved() != ask.since() && wasReplaced(ask, rulesOf(ask.collection()), history));
   }
 
   /**
-   * By a rollback, a publish or a restore. A clean restart also leaves a gap in the numbers, and
-   * would let any bad record hold its collection if it counted ({@code SourceWriterTest}).
+   * By a restore, or by a switch of which the history does not tell. A clean restart also leaves a
+   * gap in the numbers, and would let any bad record hold its collection if it counted ({@code
+   * SourceWriterTest}).
    */
-  static boolean wasReplaced(Ask ask, BuildRules rules) {
+  static boolean wasReplaced(Ask ask, BuildRules rules, SourceHistory history) {
     CollectionSpec spec = rules.spec();
-    return spec.edition() > ask.since()
+    boolean isUntold = history.furthest() == null;
+    boolean mayBeRestored = spec.id() != ask.id() && (ask.id() != 0 || isUntold);
+    return (isUntold && spec.edition() > Math.max(0, ask.since()))
         || spec.lost().stream()
-            .anyMatch(
-                gap -> gap.through() > Math.max(ask.since(), spec.id()) && isLoss(gap, ask, rules));
+            .filter(gap -> gap.through() > Math.max(ask.since(), spec.id()))
+            .anyMatch(gap -> isLoss(gap, ask, rules, mayBeRestored));
   }
 
   /**
    * A whole restore or a forced start moves the upload epoch past its gap. A collection that is
    * restored alone gets a new id, and that restore's gap is the first above it.
    */
-  private static boolean isLoss(CollectionSpec.Gap gap, Ask ask, BuildRules rules) {
+  private static boolean isLoss(
+      CollectionSpec.Gap gap, Ask ask, BuildRules rules, boolean mayBeRestored) {
     CollectionSpec spec = rules.spec();
     boolean isFirst =
         spec.lost().stream()
             .noneMatch(other -> spec.id() < other.through() && other.through() < gap.through());
     return gap.after() < ask.since()
         || gap.through() <= rules.uploadEpoch()
-        || (isFirst && spec.id() != ask.id());
+        || (isFirst && mayBeRestored);
   }
 
   private BuildRules rulesOf(String collection) {
@@ -114,7 +123,7 @@ final class SourceWriter {
       return tidemark.admin().buildRules(collection);
     } catch (TidemarkException refusal) {
       throw refusal.code() == ErrorCode.FORBIDDEN
-          ? new IllegalStateException("the token may not write", refusal)
+          ? new IllegalStateException("the token may not write: " + refusal.getMessage(), refusal)
           : refusal;
     }
   }
@@ -125,8 +134,14 @@ final class SourceWriter {
       lines.writeBytes(entry.lines());
       lines.write('\n');
     }
-    long end = write.entries().getLast().offset() + 1;
-    var position = new SourcePosition(write.track().partition.source, end, write.after());
+    Entry last = write.entries().getLast();
+    var position =
+        new SourcePosition(
+            write.track().partition.source,
+            last.offset() + 1,
+            write.after(),
+            write.history(),
+            write.history() == 0 ? null : last.mark());
     WriteResponse reply = tidemark.write(write.track().collection, lines.toByteArray(), position);
     return reply.duplicate()
         ? new Conflict("it has those records already")

@@ -1,36 +1,44 @@
 package dev.tidemark.feeder;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Asks Kafka about the topic that had this name when the feeder started. */
 final class Topic {
   final String name;
   final String id;
   private final Admin admin;
+  private final Brokers brokers;
+  private final Executor inTurn = Executors.newSingleThreadExecutor();
 
   Topic(Properties kafka, String name) {
     this.name = name;
-    admin = Admin.create(kafka);
+    var settings = new Properties();
+    settings.putAll(kafka);
+    // Unlike a consumer, Admin refuses one that is below request.timeout.ms.
+    settings.remove(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
+    admin = Admin.create(settings);
+    brokers = new Brokers(kafka);
     id = describe().topicId().toString();
   }
 
@@ -65,34 +73,38 @@ final class Topic {
   }
 
   long startOf(TopicPartition partition) {
-    return await(offsets(List.of(partition), OffsetSpec.earliest())).values().iterator().next();
+    return await(starts(List.of(partition))).values().iterator().next();
   }
 
   long endOf(TopicPartition partition) {
-    return await(offsets(List.of(partition), OffsetSpec.latest())).values().iterator().next();
+    return await(ends(List.of(partition))).values().iterator().next();
   }
 
   Node leaderOf(TopicPartition partition) {
-    return describe().partitions().stream()
-        .filter(it -> it.partition() == partition.partition())
-        .map(TopicPartitionInfo::leader)
-        .filter(leader -> leader != null && !leader.isEmpty())
-        .findAny()
-        .orElseThrow(() -> new LeaderNotAvailableException(partition + " has no leader"));
+    return await(ask(leaders -> leaders.of(partition)));
   }
 
-  /** The latest offsets are also past the records of open transactions. */
-  Future<Map<TopicPartition, Long>> offsets(
-      Collection<TopicPartition> partitions, OffsetSpec which) {
-    return admin
-        .listOffsets(partitions.stream().collect(Collectors.toMap(it -> it, _ -> which)))
-        .all()
-        .thenApply(
-            found -> {
-              var offsets = new HashMap<TopicPartition, Long>();
-              found.forEach((partition, info) -> offsets.put(partition, info.offset()));
-              return offsets;
-            });
+  Future<Map<TopicPartition, Long>> starts(Collection<TopicPartition> partitions) {
+    return ask(leaders -> leaders.offsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP));
+  }
+
+  /** They are also past the records of open transactions. */
+  Future<Map<TopicPartition, Long>> ends(Collection<TopicPartition> partitions) {
+    return ask(leaders -> leaders.offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP));
+  }
+
+  private <T> Future<T> ask(Function<Leaders, T> question) {
+    return CompletableFuture.supplyAsync(
+        () -> question.apply(new Leaders(name, brokers::ask, replicas())), inTurn);
+  }
+
+  /** Those that are up, as some broker believes. */
+  private List<Node> replicas() {
+    return describe().partitions().stream()
+        .flatMap(it -> it.replicas().stream())
+        .filter(node -> !node.isEmpty())
+        .distinct()
+        .toList();
   }
 
   static <T> T await(Future<T> reply) {

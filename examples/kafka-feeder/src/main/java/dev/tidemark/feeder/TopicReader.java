@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -69,7 +68,7 @@ final class TopicReader {
           .resultNow()
           .forEach((id, start) -> of(id).tracks.values().forEach(it -> it.forgetBelow(start)));
     }
-    starts = topic.offsets(ids(), OffsetSpec.earliest());
+    starts = topic.starts(ids());
     replaceStalledScanner();
     lastLook = cutNow();
   }
@@ -86,12 +85,16 @@ final class TopicReader {
           && at != ends.getOrDefault(partition.id, at)) {
         LOG.warn(
             "Nothing comes from offset {} of {}, as behind an open transaction", at, partition.id);
-        scanner = Cursor.replace(scanner, () -> Cursor.consumer(kafka, Map.of()));
-        scanner.assign(ids());
-        partitions.forEach(each -> scanner.seek(each.id, each.scanned()));
+        replaceScanner();
         return;
       }
     }
+  }
+
+  private void replaceScanner() {
+    scanner = Cursor.replace(scanner, () -> Cursor.consumer(kafka, Map.of()));
+    scanner.assign(ids());
+    partitions.forEach(each -> scanner.seek(each.id, each.scanned()));
   }
 
   private void confirmTopic() {
@@ -136,6 +139,7 @@ final class TopicReader {
       polled = scanner.poll(wait);
     } catch (OffsetOutOfRangeException e) {
       Partition partition = of(e.partitions().iterator().next());
+      replaceScanner();
       throw check.outOfRange(partition, partition.scanned());
     }
     var chunks = new LinkedHashMap<Partition, Chunk>();
@@ -160,7 +164,11 @@ final class TopicReader {
       }
     }
     partition.scan(chunk, grown::add);
-    partition.window.offer(chunk, WINDOW_BYTES / partitions.size());
+    partition.window.offer(chunk, windowBytes());
+  }
+
+  private long windowBytes() {
+    return WINDOW_BYTES / partitions.size();
   }
 
   /** Whether it has scanned records that are not yet {@linkplain Partition#ordered ordered}. */
@@ -191,11 +199,16 @@ final class TopicReader {
 
   private Cut cutNow() {
     List<Long> scanned = partitions.stream().map(Partition::scanned).toList();
-    return new Cut(scanned, topic.offsets(ids(), OffsetSpec.latest()));
+    return new Cut(scanned, topic.ends(ids()));
   }
 
   /** Brings records that were scanned into the partition's window. */
   void readAgain(Partition partition, long from) {
+    partition.window.replaceBy(read(partition, from), windowBytes());
+  }
+
+  /** Gives some records that were scanned. */
+  Chunk read(Partition partition, long from) {
     Chunk chunk;
     try {
       chunk = again.read(partition.id, from).below(partition.scanned());
@@ -204,15 +217,16 @@ final class TopicReader {
     }
     check.verify(partition, chunk);
     var _ = topic.confirm();
-    partition.window.replaceBy(chunk);
+    return chunk;
   }
 
   /** Throws if a collection's saved positions do not suit what Kafka has. */
-  void verifyPositions(CollectionFeed feed, Map<String, Long> positions) {
+  void verifyPositions(CollectionFeed feed, Map<String, Long> positions, Map<String, Long> marks) {
     for (Track track : feed.tracks()) {
       long saved = positions.getOrDefault(track.partition.source, 0L);
-      if (track.hasNeverReached(saved)) {
-        check.verifyPosition(track, saved);
+      Long mark = marks.get(track.partition.source);
+      if (track.hasNeverReached(saved) || (mark != null && saved != track.position())) {
+        check.verifyPosition(track, saved, mark);
       }
     }
     for (Partition gone : former) {

@@ -6,9 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One collection's records in one partition, and how far they are saved. */
 final class Track {
@@ -25,9 +27,9 @@ final class Track {
    * @param doubted records below this offset may have been saved and rolled back unseen
    * @param id the collection's id when it last gave its positions, or 0
    * @param change the collection's newest change that was heard of, or {@link #NO_CHANGE}
-   * @param unconfirmed whether it was written since the collection last gave all its positions
    * @param gaps for some earlier positions, the offset of the record that was saved next
    * @param skipped the first and last offsets of each run of records that were skipped as bad
+   * @param timestamps null in the bookmark of an earlier feeder
    */
   record Stored(
       long first,
@@ -39,12 +41,26 @@ final class Track {
       long doubted,
       long id,
       long change,
-      boolean unconfirmed,
       Map<Long, Long> gaps,
-      Map<Long, Long> skipped) {
+      Map<Long, Long> skipped,
+      @Nullable Timestamps timestamps) {
     static Stored at(long first) {
       return new Stored(
-          first, false, first, 0, first, 0, 0, 0, NO_CHANGE, false, Map.of(), Map.of());
+          first, false, first, 0, first, 0, 0, 0, NO_CHANGE, Map.of(), Map.of(), Timestamps.NONE);
+    }
+  }
+
+  /**
+   * Sums up the timestamps of the records that were scanned, which need not rise.
+   *
+   * @param lateness the most by which one is older than a record before it
+   */
+  record Timestamps(long newest, long lateness) {
+    static final Timestamps NONE = new Timestamps(0, 0);
+    static final Timestamps UNKNOWN = new Timestamps(0, Long.MAX_VALUE);
+
+    Timestamps then(long timestamp) {
+      return new Timestamps(Math.max(newest, timestamp), Math.max(lateness, newest - timestamp));
     }
   }
 
@@ -61,7 +77,7 @@ final class Track {
   private long doubted;
   private long id;
   private long change;
-  private boolean unconfirmed;
+  private Timestamps timestamps;
 
   /** The timestamp of the record at {@link #next}, once that has been found. */
   private OptionalLong nextTime = OptionalLong.empty();
@@ -78,7 +94,7 @@ final class Track {
     doubted = stored.doubted();
     id = stored.id();
     change = stored.change();
-    unconfirmed = stored.unconfirmed();
+    timestamps = Objects.requireNonNullElse(stored.timestamps(), Timestamps.UNKNOWN);
     gaps = new HashMap<>(stored.gaps());
     skipped = new TreeMap<>(stored.skipped());
   }
@@ -94,9 +110,9 @@ final class Track {
         doubted,
         id,
         change,
-        unconfirmed,
         gaps,
-        skipped);
+        skipped,
+        timestamps);
   }
 
   long first() {
@@ -111,8 +127,8 @@ final class Track {
     return change;
   }
 
-  boolean isUnconfirmed() {
-    return unconfirmed;
+  long lateness() {
+    return timestamps.lateness();
   }
 
   void doubtBelow(long offset) {
@@ -149,6 +165,7 @@ final class Track {
     if (!isBehind() && entries.getFirst().offset() >= next) {
       stopAt(entries.getFirst());
     }
+    entries.forEach(entry -> timestamps = timestamps.then(entry.timestamp()));
     end = Math.max(end, entries.getLast().offset() + 1);
   }
 
@@ -161,7 +178,6 @@ final class Track {
 
   void saved(List<Entry> entries, long asChange) {
     change = asChange;
-    unconfirmed = true;
     rememberGap(entries.getFirst().offset());
     position = entries.getLast().offset() + 1;
     highest = Math.max(highest, position);
@@ -192,8 +208,9 @@ final class Track {
   }
 
   boolean mayHaveSaved(Entry entry) {
-    boolean isDoubted = entry.offset() < doubted && entry.ids().isPresent();
-    return (entry.offset() < highest || isDoubted) && !wasSkipped(entry);
+    return entry.offset() < Math.max(highest, doubted)
+        && entry.ids().isPresent()
+        && !wasSkipped(entry);
   }
 
   private boolean wasSkipped(Entry entry) {
@@ -206,12 +223,11 @@ final class Track {
   }
 
   /** Takes the position that the collection says it has. */
-  void foundAt(long saved, long collectionId, long newestChange) {
+  void foundAt(long saved, long furthest, long collectionId, long newestChange) {
     id = collectionId;
     change = newestChange;
-    unconfirmed = false;
     partition.markChanged();
-    highest = Math.max(highest, Math.max(position, saved));
+    highest = Math.max(Math.max(highest, furthest), Math.max(position, saved));
     hasEarlier |= 0 < saved && saved <= first;
     if (saved > position) {
       rememberGap(Math.min(next, saved - 1));

@@ -8,26 +8,42 @@ import java.util.stream.Stream;
 
 /** The one stretch of a partition that is in memory. All collections are written from it. */
 final class Window {
-  private static final int ENTRY_BYTES = 64;
+  private static final long ENTRY_BYTES = 64;
 
   private record Part(long from, long to, Map<String, List<Entry>> entries, long bytes) {}
 
   private final Deque<Part> parts = new ArrayDeque<>();
   private long bytes;
 
-  /** Takes a chunk that follows on, if there is room. Any other is read again when it is needed. */
+  /** Takes what fits of a chunk that follows on. The rest is read again when it is needed. */
   void offer(Chunk chunk, long maxBytes) {
-    if (parts.isEmpty() || (end() == chunk.from() && bytes < maxBytes)) {
-      long size =
-          chunk.records().stream().mapToLong(it -> ENTRY_BYTES + it.serializedValueSize()).sum();
-      parts.add(new Part(chunk.from(), chunk.to(), chunk.byCollection(), size));
-      bytes += size;
+    if (parts.isEmpty() || end() == chunk.from()) {
+      take(chunk, maxBytes, 0);
     }
   }
 
-  void replaceBy(Chunk chunk) {
+  void replaceBy(Chunk chunk, long maxBytes) {
     dropBelow(Long.MAX_VALUE);
-    offer(chunk, 0);
+    take(chunk, maxBytes, 1);
+  }
+
+  /** A fetch is bounded only while it is compressed, so whole ones filled the heap. */
+  private void take(Chunk chunk, long maxBytes, int leastRecords) {
+    long size = 0;
+    long to = chunk.to();
+    int count = 0;
+    for (var record : chunk.records()) {
+      long more = ENTRY_BYTES + record.serializedValueSize();
+      if (count++ >= leastRecords && bytes + size + more > maxBytes) {
+        to = record.offset();
+        break;
+      }
+      size += more;
+    }
+    if (to > chunk.from()) {
+      parts.add(new Part(chunk.from(), to, chunk.below(to).byCollection(), size));
+      bytes += size;
+    }
   }
 
   void dropBelow(long offset) {

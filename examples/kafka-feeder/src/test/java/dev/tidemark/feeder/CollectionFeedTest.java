@@ -9,15 +9,19 @@ import dev.tidemark.feeder.SourceWriter.Conflict;
 import dev.tidemark.feeder.SourceWriter.Failed;
 import dev.tidemark.feeder.SourceWriter.Found;
 import dev.tidemark.feeder.SourceWriter.Outcome;
+import dev.tidemark.feeder.SourceWriter.Rejected;
 import dev.tidemark.feeder.SourceWriter.Saved;
 import dev.tidemark.feeder.SourceWriter.Write;
+import dev.tidemark.model.SourceHistory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -28,11 +32,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CollectionFeedTest {
-  private final CollectionFeed feed = new CollectionFeed("shop");
+  private final Map<Partition, List<Chunk>> log = new HashMap<>();
+  private final CollectionFeed feed =
+      new CollectionFeed(
+          "shop", new Merge((partition, offset) -> logOf(partition).get(offset.intValue())));
   private final Partition first = partition(0);
   private final Partition second = partition(1);
   private final Map<String, Long> positions = new HashMap<>();
   private final List<Long> savedTimes = new ArrayList<>();
+  private long windowBytes = Long.MAX_VALUE;
+  private long history = 1;
+  private Map<String, Long> furthest = Map.of();
   private long clock;
   private int writes;
 
@@ -65,15 +75,83 @@ class CollectionFeedTest {
     arrive(second, "a");
     run(
         write -> {
+          if (history > 1) {
+            return save(write);
+          }
           rollBack();
-          return save(write);
+          var _ = save(write);
+          return new Failed(write, "its answer was lost");
         });
-    assertThat(savedTimes).containsExactly(1L);
-    assertThat(feed.isIdle()).isFalse();
 
-    rollBack();
+    assertThat(savedTimes).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void belowTheLevelThatCanRefuseSuchAWriteASpreadKeyIsHeld() {
+    history = 0;
+    arrive(first, "a");
+    run(this::save);
+    arrive(second, "a");
+    run(this::save);
+    assertThat(savedTimes).containsExactly(0L);
+
+    history = 1;
     run(this::save);
     assertThat(savedTimes).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void aFeederThatLagsHoldsARecordThatAnotherSavedBeforeARollback() {
+    arrive(first, "a");
+    run(this::save);
+    arrive(first, "b");
+    history++;
+    furthest = Map.of(first.source, 2L);
+    run(write -> new Rejected(write, "no such field"));
+    run(this::save);
+
+    assertThat(savedTimes).containsExactly(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 500, Long.MAX_VALUE})
+  void eachRowKeepsItsOrderWhateverTheClocksOfOtherRows(long room) {
+    windowBytes = room;
+    var random = new Random(room);
+    for (int sent = 0; sent < 150; sent++) {
+      int row = random.nextInt(6);
+      clock = 1000L * row + sent;
+      arrive(random.nextBoolean() ? first : second, "p" + row);
+    }
+    run(this::save);
+
+    assertThat(savedTimes).hasSize(150);
+    assertThat(savedTimes.stream().collect(Collectors.groupingBy(time -> time / 1000)))
+        .allSatisfy((_, times) -> assertThat(times).isSorted());
+  }
+
+  @Test
+  void recordsThatWaitForEachOtherAreHeldUntilOneIsSavedByHand() {
+    clock = 10;
+    arrive(first, "a");
+    arrive(second, "b");
+    clock = 1;
+    arrive(first, "b");
+    arrive(second, "a");
+    run(this::save);
+    assertThat(savedTimes).isEmpty();
+
+    positions.put(first.source, 1L);
+    run(this::save);
+    assertThat(savedTimes).containsExactly(1L, 11L, 2L);
+  }
+
+  @Test
+  void aWindowKeepsNoMoreThanItsShare() {
+    windowBytes = 1;
+    arrive(first, "a");
+
+    assertThat(first.window.covers(0)).isFalse();
   }
 
   @ParameterizedTest
@@ -86,6 +164,7 @@ class CollectionFeedTest {
     assertThat(savedTimes).containsExactly(0L, 2L, 1L);
 
     // To a checkpoint of a time when the same records had come one by one.
+    history++;
     positions.put(second.source, 1L);
     savedTimes.clear();
     arrive(goesOnInThatOne ? second : first, "c");
@@ -110,6 +189,7 @@ class CollectionFeedTest {
   }
 
   private void rollBack() {
+    history++;
     positions.clear();
     savedTimes.clear();
   }
@@ -117,16 +197,36 @@ class CollectionFeedTest {
   private void run(Function<Write, Outcome> collection) {
     for (int round = 0; round < 200; round++) {
       feed.retry();
+      for (Track track : feed.needed()) {
+        if (track.isBehind() && !track.partition.window.covers(track.next())) {
+          track.partition.window.replaceBy(
+              logOf(track.partition).get((int) track.next()), windowBytes);
+        }
+      }
       Call call = feed.nextCall().orElse(null);
       switch (call) {
         case null -> {}
-        case Ask _ -> feed.take(new Found(Map.copyOf(positions), 1, writes, false));
+        case Ask _ ->
+            feed.take(
+                new Found(
+                    Map.copyOf(positions),
+                    new SourceHistory(history, Map.of(), furthest),
+                    1,
+                    writes,
+                    false));
         case Write write -> feed.take(collection.apply(write));
       }
     }
   }
 
+  private List<Chunk> logOf(Partition partition) {
+    return log.computeIfAbsent(partition, _ -> new ArrayList<>());
+  }
+
   private Outcome save(Write write) {
+    if (write.history() != history) {
+      return new Conflict("it has another history");
+    }
     String source = write.track().partition.source;
     assertThat(write.after()).isEqualTo(positions.getOrDefault(source, 0L));
     positions.put(source, write.entries().getLast().offset() + 1);
@@ -153,7 +253,8 @@ class CollectionFeedTest {
             Optional.empty());
     var chunk = new Chunk(offset, offset + 1, List.of(record));
     partition.scan(chunk, feed::follow);
-    partition.window.offer(chunk, Long.MAX_VALUE);
+    partition.window.offer(chunk, windowBytes);
+    logOf(partition).add(chunk);
     partition.ordered = partition.scanned();
   }
 

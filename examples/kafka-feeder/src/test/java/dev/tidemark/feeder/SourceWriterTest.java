@@ -6,6 +6,7 @@ import dev.tidemark.feeder.SourceWriter.Ask;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.CollectionSpec.Gap;
+import dev.tidemark.model.SourceHistory;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ class SourceWriterTest {
   private static final long HEARD = 5;
   private static final long EPOCH = 30;
   private static final long BASE = 180_000_000_000_000L;
+  private static final SourceHistory TOLD = new SourceHistory(1, Map.of(), Map.of());
   private static final long LATER = BASE + 1_000_000;
 
   @Test
@@ -54,12 +56,22 @@ class SourceWriterTest {
     assertThat(wasReplaced(HEARD, BASE, EPOCH, new Gap(0, BASE))).isFalse();
   }
 
+  @Test
+  void withoutBookmarksOnlyTheHistoryTellsSuchARestoreFromARestart() {
+    var spec = new CollectionSpec("shop", ID, 1, 1, List.of(), Map.of());
+    var rules = new BuildRules(spec.withLost(new Gap(HEARD, BASE)), EPOCH, 0, 0);
+    var ask = new Ask("shop", 0, Track.NO_CHANGE);
+
+    assertThat(SourceWriter.wasReplaced(ask, rules, TOLD)).isFalse();
+    assertThat(SourceWriter.wasReplaced(ask, rules, SourceHistory.UNKNOWN)).isTrue();
+  }
+
   private static boolean wasReplaced(long heard, long idNow, long uploadEpoch, Gap... gaps) {
     var spec = new CollectionSpec("shop", idNow, 1, 1, List.of(), Map.of());
     for (Gap gap : gaps) {
       spec = spec.withLost(gap);
     }
     return SourceWriter.wasReplaced(
-        new Ask("shop", ID, heard), new BuildRules(spec, uploadEpoch, 0, 0));
+        new Ask("shop", ID, heard), new BuildRules(spec, uploadEpoch, 0, 0), TOLD);
   }
 }

@@ -295,7 +295,8 @@ public final class CallRules {
         catalog.receipts().requireRoom(spec.name(), 1, catalog.collections().size());
       }
       if (write.source() != null) {
-        Sources.check(catalog.collection(spec.name()).orElseThrow().sources(), write.source());
+        Sources.check(
+            catalog.collection(spec.name()).orElseThrow(), write.source(), catalog.level());
       }
       return Optional.empty();
     }

@@ -185,7 +185,7 @@ public final class Catalog {
       case CatalogRecord.Published r -> publish(r, SavedRows.of(get(r.draft())));
       case CatalogRecord.RolledBack r -> {
         SavedRows rows = get(r.collection()).checkpoint(r.checkpoint()).orElseThrow().rows();
-        edit(r, edit -> edit.openEdition(rows, 0));
+        edit(r, edit -> edit.switchTo(rows, 0, level));
       }
       case CatalogRecord.Checkpointed r -> checkpoint(r, SavedRows.of(get(r.collection())));
       case CatalogRecord.CheckpointedServed r -> {
@@ -249,7 +249,7 @@ public final class Catalog {
     SavedRows rows =
         Objects.requireNonNull(draft.draft())
             .published(ofDraft, get(record.collection()), record.discards());
-    edit(record, edit -> edit.openEdition(rows, draft.counters().change()));
+    edit(record, edit -> edit.switchTo(rows, draft.counters().change(), level));
   }
 
   void checkpoint(CatalogRecord.Checkpointed record, SavedRows rows) {
@@ -321,7 +321,8 @@ public final class Catalog {
             draft,
             Map.of(),
             Tail.EMPTY,
-            0));
+            0,
+            null));
   }
 
   private void lease(long id) {

@@ -4,6 +4,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -45,6 +46,7 @@ final class CollectionEdit {
   private Map<String, Long> sources;
   private Tail tail;
   private long ageOffset;
+  private @Nullable FurthestPositions furthest;
 
   CollectionEdit(CollectionState state) {
     before = state;
@@ -67,6 +69,7 @@ final class CollectionEdit {
     sources = state.sources();
     tail = state.tail();
     ageOffset = state.ageOffset();
+    furthest = state.furthest();
   }
 
   CollectionState result() {
@@ -83,7 +86,8 @@ final class CollectionEdit {
         draft,
         sources,
         tail,
-        ageOffset);
+        ageOffset,
+        furthest);
   }
 
   /** Searches keep their definition until a version names this one. */
@@ -276,6 +280,18 @@ final class CollectionEdit {
     sources = rows.sources();
     bring(Transfer.Kind.EDITION, rows.spec(), rows.pieces(), 0, rows.withdrawable());
     sealed();
+  }
+
+  /** Opens the edition of a publish or a rollback. */
+  void switchTo(SavedRows rows, long above, int level) {
+    openEdition(rows, above);
+    noteFurthest(FurthestPositions.of(before).afterSwitch(before.sources(), sources), level);
+  }
+
+  void noteFurthest(FurthestPositions positions, int level) {
+    if (level >= FeatureLevels.SECOND) {
+      furthest = positions;
+    }
   }
 
   /** Fills a new draft: with the very segments if it can read them, and else shard by shard. */

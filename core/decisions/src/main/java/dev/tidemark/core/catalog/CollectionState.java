@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param draft null unless it is one
  * @param sources the position of each stream, as of the newest saved seal
  * @param ageOffset see {@link Catalog#ageOf}
+ * @param furthest to be read by {@link FurthestPositions#of}
  */
 public record CollectionState(
     CollectionSpec spec,
@@ -47,7 +48,8 @@ public record CollectionState(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Draft draft,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sources,
     Tail tail,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageOffset) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageOffset,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FurthestPositions furthest) {
 
   public CollectionState {
     sources = Objects.requireNonNullElse(sources, Map.of());

@@ -51,7 +51,8 @@ final class Renaming {
         null,
         essence.sources(),
         essence.tail(),
-        essence.ageOffset());
+        essence.ageOffset(),
+        essence.furthest());
   }
 
   private static <T> List<T> each(List<T> values, UnaryOperator<T> rename) {

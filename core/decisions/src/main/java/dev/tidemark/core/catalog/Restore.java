@@ -54,7 +54,8 @@ public final class Restore {
         state.draft(),
         state.sources(),
         state.tail(),
-        state.ageOffset());
+        state.ageOffset(),
+        state.furthest());
   }
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
@@ -171,7 +172,8 @@ public final class Restore {
         state.draft(),
         state.sources(),
         state.tail(),
-        state.ageOffset());
+        state.ageOffset(),
+        state.furthest());
   }
 
   static long highest(CatalogImage image) {

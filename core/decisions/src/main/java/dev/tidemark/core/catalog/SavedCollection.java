@@ -62,6 +62,7 @@ public record SavedCollection(CollectionState state, long uploadEpoch, long age,
         new CollectionEdit(
             Restore.renumbered(state, above, catalog.uploadEpoch() - uploadEpoch, Map.of()));
     edit.ageOffset(age - catalog.age());
+    edit.noteFurthest(FurthestPositions.UNKNOWN, catalog.level());
     return new CatalogRecord.CollectionRestored(edit.result());
   }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.SourceHistory;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows the exact count at current, or null while some shard has no copy that serves it
  * @param sources the saved position of each stream
  * @param tailRows the rows, patches and deletes of small writes that are in no segment yet
+ * @param sourceHistory null below feature level 2
  */
 public record CollectionStatus(
     String name,
@@ -52,7 +54,8 @@ public record CollectionStatus(
     List<Problem> problems,
     long ignoredLines,
     Residency residency,
-    long tailRows) {
+    long tailRows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceHistory sourceHistory) {
 
   public CollectionStatus(
       String name,
@@ -105,7 +108,8 @@ public record CollectionStatus(
         List.of(),
         ignoredLines,
         residency,
-        tailRows);
+        tailRows,
+        null);
   }
 
   /** What is left of a dropped collection: its name, and nothing in any other field. */
@@ -136,30 +140,38 @@ public record CollectionStatus(
   }
 
   public CollectionStatus in(String home) {
-    return with(home, rows, sources, recentFreshness, quotaBytes, problems);
+    return with(home, rows, sources, sourceHistory, recentFreshness, quotaBytes, problems);
   }
 
   public CollectionStatus withRows(@Nullable Long count) {
-    return with(cell, count, sources, recentFreshness, quotaBytes, problems);
+    return with(cell, count, sources, sourceHistory, recentFreshness, quotaBytes, problems);
   }
 
-  public CollectionStatus withSources(Map<String, Long> positions) {
-    return with(cell, rows, positions, recentFreshness, quotaBytes, problems);
+  public CollectionStatus withSources(
+      Map<String, Long> positions, @Nullable SourceHistory history) {
+    return with(cell, rows, positions, history, recentFreshness, quotaBytes, problems);
   }
 
   public CollectionStatus withFreshness(RecentFreshness recent) {
     return with(
-        cell, rows, sources, recent, quotaBytes, Problem.plusFreshness(problems, name, recent));
+        cell,
+        rows,
+        sources,
+        sourceHistory,
+        recent,
+        quotaBytes,
+        Problem.plusFreshness(problems, name, recent));
   }
 
   public CollectionStatus withHealth(@Nullable Long quota, List<Problem> found) {
-    return with(cell, rows, sources, recentFreshness, quota, found);
+    return with(cell, rows, sources, sourceHistory, recentFreshness, quota, found);
   }
 
   private CollectionStatus with(
       @Nullable String home,
       @Nullable Long count,
       Map<String, Long> positions,
+      @Nullable SourceHistory history,
       RecentFreshness recent,
       @Nullable Long quota,
       List<Problem> found) {
@@ -191,7 +203,8 @@ public record CollectionStatus(
         found,
         ignoredLines,
         residency,
-        tailRows);
+        tailRows,
+        history);
   }
 
   /**

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Release;
 import dev.tidemark.local.Role;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Against a real broker, the feeder stops where it cannot go on exactly, and nowhere else. */
@@ -164,9 +164,10 @@ class KafkaFaultsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void itStopsIfABrokerGivesSavedOffsetsToOtherRecords(boolean runsOn) throws Exception {
-    Path dir = DIR.resolve("forgetful-" + runsOn);
+  @CsvSource({"false, true", "true, true", "false, false"})
+  void itStopsIfABrokerGivesSavedOffsetsToOtherRecords(boolean runsOn, boolean keepsBookmarks)
+      throws Exception {
+    Path dir = DIR.resolve("forgetful-" + runsOn + "-" + keepsBookmarks);
     try (var own = new Broker(dir)) {
       scene.close();
       beginOn(own);
@@ -190,6 +191,9 @@ class KafkaFaultsTest {
       scene.newProducer(Map.of());
       scene.put(0, shop, "b", 1);
       scene.put(0, shop, "c", 1);
+      if (!keepsBookmarks) {
+        Files.delete(scene.bookmark());
+      }
       if (runsOn) {
         scene.signalFeeder("CONT");
       } else {
@@ -356,7 +360,6 @@ class KafkaFaultsTest {
   }
 
   @Test
-  @KnownBug(id = "FEED-16", fails = "Skipped offset 0")
   void aFeederWithoutBookmarksHoldsARecordThatAnotherHadSaved() throws Exception {
     saveUnseenAndRollBack();
     scene.startFeeder();
@@ -366,17 +369,13 @@ class KafkaFaultsTest {
   }
 
   @Test
-  @KnownBug(id = "FEED-17", fails = "passed over in silence")
-  void aFeederWithoutBookmarksSeesThatASavedOffsetHasAnotherRecord() throws Exception {
-    // The shop is as a record that Kafka has since lost would have left it.
-    client.write(shop, new Batch().delete("none"), new SourcePosition(scene.source(), 1, 0L));
-    scene.put(0, shop, "a", 1);
-    scene.send(0, shop, "no JSON");
-    scene.startFeeder();
-    Scene.patiently()
-        .until(() -> scene.log().contains("Skipped") || scene.log().contains("has stopped"));
+  void aFeederWithoutBookmarksSkipsABadRecordThatNoRollbackRemoved() throws Exception {
+    client.admin().checkpoint(shop, "empty");
+    client.admin().rollback(shop, "empty");
+    scene.send(0, shop, "{'id': 'bad', 'n': 'free'}");
+    feedOneRow();
 
-    assertThat(scene.log()).as("passed over in silence").contains("Kafka has lost the end");
+    assertThat(scene.log()).contains("Skipped offset 0");
   }
 
   @Test

@@ -60,7 +60,10 @@ final class Scene implements AutoCloseable {
     this.urls = urls;
     this.token = token;
     dir = Files.createDirectories(top.resolve(topic));
-    Files.writeString(dir.resolve("kafka.properties"), "bootstrap.servers=" + broker.address());
+    Files.writeString(
+        dir.resolve("kafka.properties"),
+        "request.timeout.ms=61000\ndefault.api.timeout.ms=60000\nbootstrap.servers="
+            + broker.address());
     kafka = Admin.create(Map.of("bootstrap.servers", broker.address()));
     for (String name : List.of(shop, neighbour)) {
       client.admin().create(name, CreateRequest.of(1, 1, List.of(Field.of("n", FieldType.LONG))));

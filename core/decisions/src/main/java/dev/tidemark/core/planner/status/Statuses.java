@@ -99,7 +99,8 @@ public final class Statuses {
         reportedRows(runtime),
         runtime.footprint().tail().of(collection.allShards()),
         !crowding.isEmpty(),
-        collection.ignoredLines().total());
+        collection.ignoredLines().total(),
+        planner.catalog().level());
   }
 
   public static @Nullable Long rows(CollectionRuntime runtime) {

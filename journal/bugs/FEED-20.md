@@ -1,0 +1,13 @@
+# FEED-20: a compressed backlog filled the feeder's heap
+
+**Found by** a model that tested the Kafka feeder against real brokers.
+
+**How it showed.** With 128 partitions of 40 MB in all, which unpacked to 1.1 GB, the feeder ran out of memory at every start.
+
+**Cause.** An empty window took a whole fetch, whose limit is in compressed bytes.
+
+**Fix.** A window takes only what fits its share, and at least one record when that is needed.
+
+**Cost.** The rest of such a fetch is read again.
+
+**Test.** `CollectionFeedTest.aWindowKeepsNoMoreThanItsShare`.
