@@ -10,6 +10,6 @@
 
 **Not chosen.** An exact limit on different values needs all nodes to compare theirs, and would still let through indexes that do not fit the cache. Storing the words with the segment needs a format, and charges every keyword for what few need.
 
-**Cost.** A search that got 400 at once is now slow, or times out, on the two threads of large searches. The values of dead rows are indexed again until a compaction, as before FIND-9.
+**Cost.** A search that got 400 at once is now slow, or times out, on the two threads of large searches. On real nodes without the optimising compiler, 70 MB of values with ten million different words did not finish in the 10 s that a search may run. Eight such searches at once ended by their timeouts, and the node peaked at 471 MiB. The values of dead rows are indexed again until a compaction, as before FIND-9.
 
 **Tests.** In `KeywordQueryTest`, `aValueThatManySegmentsHaveCountsOnce` and `aCopyAnswersHoweverManyOfTheValuesItsShardsHave` failed before. `valuesOfManyRunsMatchAndScoreAsThoseOfOne` holds the answers.
