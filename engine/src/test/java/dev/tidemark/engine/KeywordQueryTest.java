@@ -150,10 +150,12 @@ class KeywordQueryTest extends ShelfTest {
 
   /** Each row's two values lie far apart in the order of values. */
   private List<Row> padded(int dots) {
-    String line = "{'id':'%1$d','brand':['ash oak %1$d %2$s','zinc %3$s %1$d %2$s']}";
     return rows(
         IntStream.range(0, 800)
-            .mapToObj(n -> line.formatted(n, ".".repeat(dots), n % 3 == 0 ? "oak" : "table"))
+            .mapToObj(
+                n ->
+                    "{'id':'%1$d','brand':['ash oak %1$d %2$s','zinc %3$s %1$d %2$s']}"
+                        .formatted(n, ".".repeat(dots), n % 3 == 0 ? "oak" : "table"))
             .toArray(String[]::new));
   }
 }
