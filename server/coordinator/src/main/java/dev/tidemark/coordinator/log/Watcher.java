@@ -26,6 +26,11 @@ final class Watcher {
   private static final long GATE_POLL_MS = 50;
   private static final long POLL_MS = 500;
 
+  /**
+   * Ratis does not say whether it is still writing a term. No disk that can serve takes this long.
+   */
+  private static final long SAVE_TERM_MS = 10_000;
+
   private final ReplicatedLog member;
   private final ReplicaMachine machine;
   private final DataDirectory directory;
@@ -36,6 +41,11 @@ final class Watcher {
 
   private final GivingWay givingWay = new GivingWay(nowMs());
   private CompletableFuture<Boolean> attendanceChange = CompletableFuture.completedFuture(true);
+
+  /** Counted in rests, so that a pause of the process is not taken for a failed write. */
+  private long termUnsavedMs;
+
+  private long savedTerm;
 
   private volatile boolean hasSetAside;
 
@@ -90,7 +100,24 @@ final class Watcher {
       throw new IOException(
           "this coordinator was replaced: its seat belongs to " + roster.seat(roster.self().id()));
     }
-    Thread.sleep(gate.isOpen() ? POLL_MS : GATE_POLL_MS);
+    long restMs = gate.isOpen() ? POLL_MS : GATE_POLL_MS;
+    requireSavedTerm(restMs);
+    Thread.sleep(restMs);
+  }
+
+  /**
+   * If Ratis cannot save a new term, it only logs that. A candidate then never stands again, and if
+   * it has the longest log nobody else can lead ({@code UnsavedTermTest}).
+   */
+  private void requireSavedTerm(long restMs) throws IOException {
+    long term = division.getInfo().getCurrentTerm();
+    long saved = division.getRaftLog().loadMetadata().getTerm();
+    termUnsavedMs = saved < term && saved == savedTerm ? termUnsavedMs + restMs : 0;
+    savedTerm = saved;
+    if (termUnsavedMs > SAVE_TERM_MS) {
+      throw new IOException(
+          "could not save term %d in %s. Is that disk full?".formatted(term, directory.log()));
+    }
   }
 
   /** A follower in good standing has nothing to learn from the others. */
