@@ -11,3 +11,5 @@
 **Cost.** That flag, for the latest state of a cluster that is gone.
 
 **Test.** `StoreSourceTest.anArchiveWhoseEndNobodyKnowsIsComparedWithItsClusterOrRefused`.
+
+A second model took the fix out, and saw that test fail.

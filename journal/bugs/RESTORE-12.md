@@ -17,3 +17,5 @@
 **Cost.** A new cluster that no old process calls still takes the highest level. So restore a backup onto one release. A new cell [takes the first cell's](UPGRADE-6.md).
 
 **Test.** `FirstLevelTest`.
+
+A second model took the fix out, and saw that test fail.

@@ -11,3 +11,5 @@
 **Cost.** A later restore does not learn of this one from the backup, as with a read-only one.
 
 **Test.** `BackupTest.aBackupOnAFullDiskIsRestoredWithoutANote`.
+
+A second model took the fix out, and saw that test fail.

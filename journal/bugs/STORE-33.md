@@ -21,3 +21,5 @@ On real processes and a mock of S3 at its quota, a dropped collection's 17 files
 **What is left.** The reserve does not suffice if more than its size was written to the log since the store filled, if the store is over its quota by more than that, or if another writer takes the room between the two requests. No rule covers those. A store that takes no byte can restore only the states that it already has, and the latest of those names the dropped files. S3 cannot keep freed room for one writer. Then move the dropped collection's folder out of the store, as [the manual](../../docs/backup.md#the-archive) describes.
 
 **Tests.** `ArchiveTest.aDropMakesRoomInAFullStore` was expected to fail. It now also has a backlog, fills the store twice, and checks that the latest state keeps its files. `aDropMakesRoomInAFullStoreHoweverMuchWasWrittenSince` is expected to fail.
+
+**Weighed again** by a second model, which built nothing. A reserve as large as the most log that can wait would cover any backlog, but would take an eighth of a coordinator's heap from the smallest store. To refuse small writes once the backlog passes the reserve would lower their documented room in an outage. Neither covers a store that is over its quota. The first is left to try.
