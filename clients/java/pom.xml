@@ -20,9 +20,5 @@
       <artifactId>httpcore5</artifactId>
       <version>5.4.4</version>
     </dependency>
-    <dependency>
-      <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-known</artifactId>
-    </dependency>
   </dependencies>
 </project>

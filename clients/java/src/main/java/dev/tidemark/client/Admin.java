@@ -70,12 +70,19 @@ public final class Admin {
    * repeated.
    */
   public CollectionStatus drop(String collection) {
-    return changed(collection, onCollection("DELETE", collection, "", null));
+    return dropAt(collection, "");
   }
 
   /** Where two cells have a collection of this name, drops the one in {@code cell}. */
   public CollectionStatus drop(String collection, String cell) {
-    return changed(collection, onCollection("DELETE", collection, "/cells/" + segment(cell), null));
+    return dropAt(collection, "/cells/" + segment(cell));
+  }
+
+  private CollectionStatus dropAt(String collection, String place) {
+    String path = ApiCalls.collectionPath(collection) + place;
+    long deadline = calls.awaitWrites(collection);
+    return changed(
+        collection, calls.changeBy(deadline, "DELETE", path, null, CollectionStatus.class));
   }
 
   /** The next search then confirms its version, and so cannot land on a dropped predecessor. */
@@ -153,8 +160,12 @@ public final class Admin {
       String collection, String draft, PublishRequest conditions) {
     String name = DraftName.of(collection, draft);
     PublishResponse published =
-        calls.change(
-            "POST", ApiCalls.collectionPath(name) + "/publish", conditions, PublishResponse.class);
+        calls.changeBy(
+            calls.awaitWrites(collection),
+            "POST",
+            ApiCalls.collectionPath(name) + "/publish",
+            conditions,
+            PublishResponse.class);
     forget.accept(name);
     return published;
   }
@@ -181,7 +192,8 @@ public final class Admin {
   /** Serves a checkpoint's rows again as a new version, and returns the change's number. */
   public long rollback(String collection, String checkpoint) {
     return calls
-        .change(
+        .changeBy(
+            calls.awaitWrites(collection),
             "POST",
             ApiCalls.collectionPath(collection) + "/rollback",
             new RollbackRequest(checkpoint),

@@ -42,7 +42,7 @@ final class ApiCalls implements AutoCloseable {
   private static final Pattern COLLECTION = Pattern.compile("/v1/collections/[^/]+");
 
   /** What the changing calls about one collection have in common. */
-  private record Changes(GivenUp givenUp, RetryBudget retries) {}
+  private record Changes(GivenUp givenUp, RetryBudget retries, WriteOrder order) {}
 
   private final Map<String, Changes> byCollection = new ConcurrentHashMap<>();
   private final Map<ApiRequest, Changes> underWay = new ConcurrentHashMap<>();
@@ -95,13 +95,28 @@ final class ApiCalls implements AutoCloseable {
     return headers;
   }
 
+  /** A collection shares it with its drafts, whose rows a publish makes its own. */
+  WriteOrder orderOf(String collection) {
+    String path = collectionPath(DraftName.owner(collection));
+    return byCollection.computeIfAbsent(path, this::changesOf).order();
+  }
+
+  /** For a call that may change any row: see {@link WriteOrder#awaitTurn}. */
+  long awaitWrites(String collection) {
+    return orderOf(collection).awaitTurn(() -> WriteOrder.ANY_ROW);
+  }
+
   ApiReply send(ApiRequest request, Supplier<List<Node>> preferred) {
+    return sendBy(System.nanoTime() + timeout.toNanos(), request, preferred);
+  }
+
+  /** The deadline counts for a call that changes a collection. */
+  ApiReply sendBy(long deadline, ApiRequest request, Supplier<List<Node>> preferred) {
     CallToken token = request.token();
     Matcher collection = COLLECTION.matcher(request.path());
     if (token == null || !collection.lookingAt()) {
       return send(request, preferred, timeout);
     }
-    long deadline = System.nanoTime() + timeout.toNanos();
     Changes changes = byCollection.computeIfAbsent(collection.group(), this::changesOf);
     changes.givenUp().fence(deadline);
     underWay.put(request, changes);
@@ -145,7 +160,7 @@ final class ApiCalls implements AutoCloseable {
                   "POST", path + "/fence", common, Json.write(keys), PATIENCE.dividedBy(4));
           sendChange(request, List::of, null, limit);
         };
-    return new Changes(new GivenUp(fence), new RetryBudget());
+    return new Changes(new GivenUp(fence), new RetryBudget(), new WriteOrder(timeout));
   }
 
   private ApiReply sendChange(
@@ -196,6 +211,10 @@ final class ApiCalls implements AutoCloseable {
 
   /** Changes a definition or a node, at most once. Its first attempt only fetches a token. */
   <T> T change(String method, String path, @Nullable Object body, Class<T> type) {
+    return changeBy(System.nanoTime() + timeout.toNanos(), method, path, body, type);
+  }
+
+  <T> T changeBy(long deadline, String method, String path, @Nullable Object body, Class<T> type) {
     var request =
         new ApiRequest(
             method,
@@ -204,16 +223,22 @@ final class ApiCalls implements AutoCloseable {
             body == null ? new byte[0] : Json.write(body),
             PATIENCE,
             new CallToken(WriteToken.NONE));
-    return send(request, List::of).read(type);
+    return sendBy(deadline, request, List::of).read(type);
   }
 
-  <T> CompletableFuture<T> async(Supplier<T> call) {
+  /** If there is room, {@code prepare} runs on this thread, and what it gives on another. */
+  <T> CompletableFuture<T> async(Supplier<Supplier<T>> prepare) {
     if (!asyncRoom.tryAcquire()) {
       return CompletableFuture.failedFuture(
           new TidemarkException(
               ErrorCode.OVERLOADED, "this client has " + MAX_ASYNC + " calls under way"));
     }
-    return AsyncCall.start(call, asyncRoom::release);
+    try {
+      return AsyncCall.start(prepare.get(), asyncRoom::release);
+    } catch (RuntimeException e) {
+      asyncRoom.release();
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override

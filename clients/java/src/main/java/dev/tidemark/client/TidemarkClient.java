@@ -30,6 +30,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -47,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 public final class TidemarkClient implements AutoCloseable {
   /** Past a search's own timeout, so that the entry's explanation can arrive. */
   private static final long SEARCH_GRACE_MS = 250;
+
+  private static final String ROWS = "/rows";
 
   private final ApiCalls calls;
   private final KeySequence keys = new KeySequence(new SecureRandom()::nextLong);
@@ -142,7 +146,7 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   public CompletableFuture<SearchResponse> searchAsync(String collection, SearchRequest search) {
-    return calls.async(() -> search(collection, search));
+    return calls.async(() -> () -> search(collection, search));
   }
 
   /**
@@ -159,7 +163,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** The same for JSON Lines. */
   public long write(String collection, byte[] jsonLines) {
-    return saveNumbered(collection, "/rows", jsonLines, null).change();
+    return saveNumbered(collection, ROWS, jsonLines, null).change();
   }
 
   /**
@@ -167,7 +171,7 @@ public final class TidemarkClient implements AutoCloseable {
    * the same key settles it.
    */
   public long write(String collection, byte[] jsonLines, String idempotencyKey) {
-    return save(collection, "/rows", jsonLines, idempotencyKey);
+    return save(collection, ROWS, jsonLines, idempotencyKey);
   }
 
   /** Saves a batch with its position in a stream, unless the collection is at or past that. */
@@ -176,17 +180,36 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   public WriteResponse write(String collection, byte[] jsonLines, SourcePosition position) {
-    return saveNumbered(collection, "/rows", jsonLines, position);
+    return saveNumbered(collection, ROWS, jsonLines, position);
   }
 
+  /** Does not block. This client's later changes of the same rows wait until it has ended. */
   public CompletableFuture<Long> writeAsync(String collection, Batch batch) {
     byte[] jsonLines = batch.toJsonLines();
-    return calls.async(() -> write(collection, jsonLines));
+    return inTurn(
+        collection,
+        jsonLines,
+        deadline ->
+            numbered(key -> save(collection, ROWS, jsonLines, key, null, deadline)).change());
   }
 
   public CompletableFuture<Long> writeAsync(
       String collection, byte[] jsonLines, String idempotencyKey) {
-    return calls.async(() -> write(collection, jsonLines, idempotencyKey));
+    return inTurn(
+        collection,
+        jsonLines,
+        deadline -> save(collection, ROWS, jsonLines, idempotencyKey, null, deadline).change());
+  }
+
+  private CompletableFuture<Long> inTurn(
+      String collection, byte[] jsonLines, LongUnaryOperator write) {
+    return calls.async(() -> calls.orderOf(collection).enqueue(WriteOrder.idsIn(jsonLines), write));
+  }
+
+  private long awaitTurn(String collection, String call, byte[] body) {
+    return call.equals(ROWS)
+        ? calls.orderOf(collection).awaitTurn(() -> WriteOrder.idsIn(body))
+        : calls.awaitWrites(collection);
   }
 
   /** Deletes the rows that pass every filter, as one change, and returns its number. */
@@ -211,10 +234,15 @@ public final class TidemarkClient implements AutoCloseable {
 
   private WriteResponse saveNumbered(
       String collection, String call, byte[] body, @Nullable SourcePosition position) {
+    long deadline = awaitTurn(collection, call, body);
+    return numbered(key -> save(collection, call, body, key, position, deadline));
+  }
+
+  private WriteResponse numbered(Function<String, WriteResponse> saveWithKey) {
     KeySequence.Ticket ticket = keys.begin();
     WriteResponse saved = null;
     try {
-      saved = save(collection, call, body, ticket.key(), position);
+      saved = saveWithKey.apply(ticket.key());
       return saved;
     } finally {
       keys.end(ticket, saved != null);
@@ -222,11 +250,16 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   private long save(String collection, String call, byte[] body, String key) {
-    return save(collection, call, body, key, null).change();
+    return save(collection, call, body, key, null, awaitTurn(collection, call, body)).change();
   }
 
   private WriteResponse save(
-      String collection, String call, byte[] body, String key, @Nullable SourcePosition position) {
+      String collection,
+      String call,
+      byte[] body,
+      String key,
+      @Nullable SourcePosition position,
+      long deadline) {
     if (body.length > Limits.MAX_WRITE_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE, "a write takes at most " + Limits.MAX_WRITE_BYTES + " bytes");
@@ -249,7 +282,8 @@ public final class TidemarkClient implements AutoCloseable {
     ApiReply reply;
     try {
       reply =
-          calls.send(
+          calls.sendBy(
+              deadline,
               new ApiRequest("POST", path, headers, body, patience, token),
               known::entriesForWrites);
     } catch (TidemarkException e) {

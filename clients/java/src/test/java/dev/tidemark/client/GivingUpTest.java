@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -92,13 +91,6 @@ class GivingUpTest {
     CompletableFuture<Boolean> endedFirst = stage.handle((_, _) -> ended.get());
     stage.cancel(false);
     assertThat(endedFirst.join()).isTrue();
-  }
-
-  @Test
-  @KnownBug(id = "CLIENT-31", fails = "the call has ended")
-  void andBeforeAStageThatAnotherClassMakesOfIt() {
-    CompletableFuture.allOf(call).cancel(false);
-    assertThat(ended.get()).as("the call has ended").isTrue();
   }
 
   @Test

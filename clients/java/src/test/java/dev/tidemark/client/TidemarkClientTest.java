@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -181,7 +182,9 @@ class TidemarkClientTest {
                     .take(exchange));
     TidemarkClient client = client(settings(node));
     List<CompletableFuture<Long>> writes =
-        Stream.generate(() -> client.writeAsync("a", new Batch().delete("y"))).limit(100).toList();
+        IntStream.range(0, 100)
+            .mapToObj(n -> client.writeAsync("a", new Batch().delete("y" + n)))
+            .toList();
 
     Thread.sleep(1_500);
     assertThat(node.received).hasSizeLessThan(100 + RetryBudget.BURST + 20);

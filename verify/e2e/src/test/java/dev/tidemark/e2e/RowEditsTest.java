@@ -57,7 +57,12 @@ class RowEditsTest {
             .flatMap(
                 n ->
                     Stream.of(Map.of("price", -1), Map.of("stock", 7))
-                        .map(field -> client.writeAsync(NAME, new Batch().patch("r" + n, field))))
+                        .map(field -> new Batch().patch("r" + n, field)))
+            // With writeAsync, the client would put the two patches of a row in order.
+            .map(
+                patch ->
+                    CompletableFuture.supplyAsync(
+                        () -> client.write(NAME, patch), Thread::startVirtualThread))
             .toList()
             .stream()
             .mapToLong(CompletableFuture::join)
