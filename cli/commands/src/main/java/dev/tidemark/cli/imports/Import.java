@@ -126,12 +126,9 @@ public final class Import {
     return !source.keepsOtherFields() && !source.replaces() && !source.cleared().areAll();
   }
 
-  /**
-   * A file was checked before. But if it is too long for a list of its ids, and some are forgotten,
-   * only a look-up shows that an id's last line would keep a value of its earlier ones.
-   */
+  /** A file was checked before. */
   private void check(RowSource source, Line line, Consumer<Line> onward) {
-    if (check != null && (source.isStream() || (upserts && named.hasForgotten()))) {
+    if (check != null && source.isStream()) {
       check.add(line, onward);
       return;
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.cli.imports;
 
-import dev.tidemark.cli.imports.RepeatedIds.Repeats;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -31,7 +30,6 @@ final class NamedById {
   private final SequencedMap<String, Integer> recent = new LinkedHashMap<>();
   private @Nullable Repeats listed;
   private final long limit;
-  private boolean hasForgotten;
 
   /** It keeps {@code leastIds} however small the heap is. */
   NamedById(long leastIds) {
@@ -93,10 +91,6 @@ final class NamedById {
             || (line.isRevised() && namedByNewest.has(slot, field)));
   }
 
-  boolean hasForgotten() {
-    return hasForgotten;
-  }
-
   private int slotOf(String id) {
     return listed == null ? recent.getOrDefault(id, -1) : listed.indexOf(id);
   }
@@ -115,7 +109,6 @@ final class NamedById {
     Stream.of(named, namedWithoutRevision, namedByNewest).forEach(sets -> sets.clear(slot));
     deleted.clear(slot);
     revised.clear(slot);
-    hasForgotten = true;
     return slot;
   }
 

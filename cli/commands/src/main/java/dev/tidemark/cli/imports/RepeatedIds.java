@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** Counts the rows that replace an earlier row of the same input, at eight bytes for each row. */
@@ -27,7 +26,7 @@ final class RepeatedIds {
     hashes[rows++] = hash(id);
   }
 
-  private static long hash(String id) {
+  static long hash(String id) {
     var crc = new CRC32C();
     crc.update(id.getBytes(UTF_8));
     return (long) id.hashCode() << 32 | crc.getValue();
@@ -39,46 +38,6 @@ final class RepeatedIds {
     return cutShort
         || Arrays.stream(others.hashes, 0, others.rows)
             .allMatch(hash -> Arrays.binarySearch(hashes, 0, rows, hash) >= 0);
-  }
-
-  /**
-   * The ids that may have been added more than once. Past the limit any may, and none is listed.
-   */
-  static final class Repeats {
-    static final Repeats ANY = new Repeats(new long[0]);
-
-    private final long[] hashes;
-
-    private Repeats(long[] hashes) {
-      this.hashes = hashes;
-    }
-
-    boolean mayInclude(String id) {
-      return equals(ANY) || indexOf(id) >= 0;
-    }
-
-    int listed() {
-      return hashes.length;
-    }
-
-    /** Negative if it is not listed. */
-    int indexOf(String id) {
-      return Arrays.binarySearch(hashes, hash(id));
-    }
-  }
-
-  Repeats repeats() {
-    Arrays.sort(hashes, 0, rows);
-    long[] twice =
-        IntStream.range(1, rows)
-            .filter(i -> hashes[i] == hashes[i - 1] && (i == 1 || hashes[i] != hashes[i - 2]))
-            .mapToLong(i -> hashes[i])
-            .toArray();
-    return cutShort ? Repeats.ANY : new Repeats(twice);
-  }
-
-  boolean mayHaveRepeats() {
-    return cutShort || doubt().isPresent();
   }
 
   Optional<String> doubt() {

@@ -49,13 +49,15 @@ public final class RowSource implements Closeable {
   private @Nullable Inference survey;
   private @Nullable CheckedLines checked;
   private NamedFields named = new NamedFields();
-  private RepeatedIds.Repeats repeats = RepeatedIds.Repeats.ANY;
+  private Repeats repeats = Repeats.NONE;
   private int longestLine;
-  private boolean mayRepeatAny = true;
   private boolean isNew;
 
   /** How much of the heap a file's checked lines may take. */
   long keptBytes = Runtime.getRuntime().maxMemory() / 8;
+
+  /** How many ids a check sorts in the heap at a time. */
+  int sortedIds = 1 << 24;
 
   /**
    * Opens {@code file}, where {@code -} stands for standard input. It reads nothing yet.
@@ -169,7 +171,7 @@ public final class RowSource implements Closeable {
     RowTyper converter = converter(spec);
     var lines = new CheckedLines(spec, keptBytes);
     named = new NamedFields();
-    var ids = new RepeatedIds();
+    var ids = new Repeats.Finder(sortedIds);
     long rows =
         look(
             "Checking",
@@ -187,8 +189,7 @@ public final class RowSource implements Closeable {
     if (!isNew) {
       converter.doubtCurrencies();
     }
-    repeats = ids.repeats();
-    mayRepeatAny = ids.mayHaveRepeats();
+    repeats = ids.finish();
     checked = pipe == null ? lines : null;
     return new Checked(spec.fields(), rows, lines.jsonBytes());
   }
@@ -226,10 +227,10 @@ public final class RowSource implements Closeable {
 
   /** Whether a file that has been checked may have several lines with this id. */
   boolean mayRepeat(String id) {
-    return repeats.mayInclude(id);
+    return repeats.indexOf(id) >= 0;
   }
 
-  RepeatedIds.Repeats repeats() {
+  Repeats repeats() {
     return repeats;
   }
 
@@ -248,7 +249,7 @@ public final class RowSource implements Closeable {
 
   /** The same for just those whose ids may be repeated. */
   void peekRepeats(CollectionSpec spec, Consumer<Line> action) {
-    if (mayRepeatAny) {
+    if (repeats.listed() > 0) {
       peek(
           spec,
           line -> {
