@@ -6,7 +6,15 @@
 
 **Cause.** A total was known only by lacking words where the row before it had some. A patch may lack them too, so patches and upserts were not looked at. The rule also missed tables of numbers alone, a line cut short, a last row with an empty title, and any label but an English one.
 
-**Fix.** `TotalLines` adds up each column, which is evidence however the rows are saved. A labelled line is left out if [its sums and its form agree](IMPORT-4.md), and otherwise the import stops and names it. It also stops at a sum under an unknown label, if that line is unlike the rows: it lacks their words, its id lacks their digits, or it is the last line and has only the sum of three or more numbers.
+**Fix.** `TotalLines` adds up each column, which is evidence however the rows are saved. The first fixes left a line out if [enough signs agreed](IMPORT-4.md). But `soma,30.75` under 10.25 and 20.50 has all the signs and may be a product, so no threshold is right. A line with an id is now left out only if `--total` names it. Otherwise the import stops at:
+
+- a known label as the id, with a sum or with no words of its own;
+- a sum of several numbers under another label, if it is the last line with numbers, unless it has all the rows' words, an id like theirs and a sum of one or two digits;
+- such a sum further up, if it lacks the rows' words, and its id or its three digits set it apart.
+
+`--no-totals` says that these are rows. `--format csv` no longer does, since a script that always passes it would get totals as rows. A stream holds back a line that is suspect if it is the last: it used to save that line, and then stop.
+
+**Cost.** A table that ends in `Total` needs `--total Total`, where it needed nothing. A table such as `oak,1`, `ash,2`, `elm,3` needs `--no-totals`, and in a stream that last line waits for the next.
 
 | also weighed | why not |
 | --- | --- |
@@ -15,4 +23,4 @@
 
 **Test.** `TotalLinesTest`. Two of its cases came from importing 193 generated variants of three tables: a label in the last column, and sums with exponents.
 
-**What is left.** A total is still a row if it looks just like one, as in `oak,1`, `ash,2`, `Jumlah,3`. That has the same form as a third product with a stock of 3, so only a refusal of both could catch it. So is one with no sum, and either other words or no empty cell. With a known label as its id, it gets a remark. `aTotalThatLooksJustLikeARowIsNotImported` is expected to fail.
+**The limit.** A total is still a row if none of these holds, as in `oak,Oak,1`, `ash,Ash,2`, `Jumlah,Semua,3`. Any line can be some spreadsheet's count or average under a label that we do not know, so the only rule that never misreads refuses every table of numbers. `aTotalThatLooksJustLikeARowIsNotImported` is expected to fail.

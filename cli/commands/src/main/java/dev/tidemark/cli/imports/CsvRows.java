@@ -4,6 +4,7 @@ import dev.tidemark.api.Checks;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -37,6 +39,8 @@ final class CsvRows implements RowReader {
   private final HeaderNames headerNames;
   private final Records records;
   private final TotalLines totals;
+  private final ColumnKinds kinds;
+  private final Queue<RawRow> held = new ArrayDeque<>();
   private boolean doubtedQuote;
 
   /** The first row's line, and how many cells it has. */
@@ -51,6 +55,7 @@ final class CsvRows implements RowReader {
     this.names = distinct(header.names(), idAt(header.names(), options), doubts);
     this.headerNames = new HeaderNames(header.names(), idAt(header.names(), options));
     this.totals = new TotalLines(names, idAt(names, options), options);
+    this.kinds = new ColumnKinds(cell -> options.cell(cell, false) != null);
     char separator = header.separator();
     this.records =
         separator == '\t' || separator == '|'
@@ -88,13 +93,25 @@ final class CsvRows implements RowReader {
     return names;
   }
 
+  /** A row that is suspect if it is the last is held back, or a stream would have saved it. */
   @Override
   public @Nullable RawRow next() throws IOException {
+    while ((held.isEmpty() || totals.awaitsMoreRows()) && read() instanceof RawRow row) {
+      held.add(row);
+    }
+    return held.poll();
+  }
+
+  private @Nullable RawRow read() throws IOException {
     while (records.next() instanceof Records.Cells(long line, List<String> cells)) {
       if (!any(cells, cell -> !cell.isBlank()) || repeatsHeader(line, cells)) {
         continue;
       }
       if (!totals.isTotal(line, cells)) {
+        long otherHeader = options.format == null ? kinds.headerAbove(line, cells) : 0;
+        if (otherHeader > 0) {
+          throw anotherFile(otherHeader, false);
+        }
         doubtQuotes(line, cells);
         return row(line, cells);
       }
@@ -118,12 +135,16 @@ final class CsvRows implements RowReader {
     if (unmarked.equals(header.names())) {
       return true;
     } else if (marked || (options.format == null && headerNames.areRepeatedIn(cells))) {
-      throw new ImportException(
-          line,
-          "this looks like the start of another file, whose columns are not those of line %d. Import each file by itself%s"
-              .formatted(header.line(), marked ? "" : ", or pass --format csv if it is a row"));
+      throw anotherFile(line, marked);
     }
     return false;
+  }
+
+  private ImportException anotherFile(long line, boolean surely) {
+    return new ImportException(
+        line,
+        "this looks like the start of another file, whose columns are not those of line %d. Import each file by itself%s"
+            .formatted(header.line(), surely ? "" : ", or pass --format csv if it is a row"));
   }
 
   /** Setting up a stream costs more than looking at a row's cells does. */

@@ -105,6 +105,17 @@ public final class ReadOptions {
       description = "A value that means no value, such as n/a. An empty cell always does.")
   List<String> nulls = new ArrayList<>();
 
+  @Option(
+      names = "--total",
+      paramLabel = "LABEL",
+      description = "Leave out a table's lines of totals that have this label, such as Total.")
+  List<String> totals = new ArrayList<>();
+
+  @Option(
+      names = "--no-totals",
+      description = "Read lines that look like totals as rows, unless --total names them.")
+  boolean noTotals;
+
   /** The fields whose types the user has named, in this very command. */
   Set<String> declared = Set.of();
 

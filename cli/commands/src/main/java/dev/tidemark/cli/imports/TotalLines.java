@@ -1,15 +1,17 @@
 package dev.tidemark.cli.imports;
 
+import dev.tidemark.api.Checks;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a spreadsheet's lines of totals from its rows. A product can be called Total or Soma, and a
- * stock can be the sum of those above it by chance. So a line is left out only if its label, its
- * sums and its form all agree. If just some do, the import stops, and {@code --format csv} says
- * that the line is a row. See {@code TotalLinesTest}.
+ * stock can be the sum of those above it by chance. So a line that has an id is left out only if
+ * {@code --total} names it. If it looks like a total, the import stops until the user has said
+ * which it is. See {@code TotalLinesTest}.
  */
 final class TotalLines {
   private static final Set<String> LABELS =
@@ -38,33 +40,25 @@ final class TotalLines {
    * @param terms the most numbers that any of them is the sum of
    * @param sumDigits their digits other than 0, if each is the sum of several. Otherwise 0.
    * @param lacksWords whether one is empty where some row had words
-   * @param lacksUsualWords the same, where every row had some
    */
-  private record Signs(
-      long terms,
-      long sumDigits,
-      boolean hasWords,
-      boolean hasGaps,
-      boolean lacksWords,
-      boolean lacksUsualWords) {}
+  private record Signs(long terms, long sumDigits, boolean hasWords, boolean lacksWords) {}
 
   private final ReadOptions options;
   private final List<String> columns;
   private final int idAt;
   private final ColumnSums sums;
-  private final long[] rowsWithWords;
-  private long rows;
+  private final boolean[] hadWords;
   private boolean idsHadDigits = true;
 
-  /** The latest line, if it may be a total should none follow. Otherwise 0. */
-  private long unclearIfLast;
+  /** The refusal of a line that may be a total, should no row with numbers follow it. */
+  private @Nullable ImportException unlessRowsFollow;
 
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
     this.columns = columns;
     this.idAt = idAt;
     this.sums = new ColumnSums(columns.size());
-    this.rowsWithWords = new long[columns.size()];
+    this.hadWords = new boolean[columns.size()];
   }
 
   /** Whether a text is what a spreadsheet calls a line of sums. */
@@ -74,32 +68,50 @@ final class TotalLines {
 
   /** To be asked of every line that is not blank, in order. */
   boolean isTotal(long line, List<String> cells) {
-    Verdict verdict = judge(cells);
-    unclearIfLast = verdict == Verdict.UNCLEAR_IF_LAST ? line : 0;
-    if (verdict == Verdict.TOTAL) {
+    int labelAt = labelAt(cells);
+    String id = idAt < cells.size() ? cells.get(idAt).strip() : "";
+    String label = labelAt < 0 ? id : cells.get(labelAt).strip();
+    Verdict verdict = judge(cells, labelAt);
+    if (verdict == Verdict.TOTAL || options.totals.contains(verdict == Verdict.ROW ? id : label)) {
       sums.markSubtotal();
       return true;
-    } else if (verdict == Verdict.UNCLEAR) {
-      requireFormat(line);
+    }
+    if (verdict != Verdict.ROW && !options.noTotals) {
+      unlessRowsFollow = refusal(line, label);
+      if (verdict == Verdict.UNCLEAR) {
+        throw unlessRowsFollow;
+      }
+    } else if (awaitsMoreRows() && !isFootnote(cells)) {
+      unlessRowsFollow = null;
     }
     sums.add(cells);
-    rows++;
-    idsHadDigits &= idAt < cells.size() && hasDigit(cells.get(idAt));
-    for (int at = 0; at < Math.min(cells.size(), rowsWithWords.length); at++) {
-      rowsWithWords[at] += hasLetter(cells.get(at)) ? 1 : 0;
+    if (verdict == Verdict.UNCLEAR_IF_LAST) {
+      sums.markSubtotal();
+    }
+    idsHadDigits &= hasDigit(id);
+    for (int at = 0; at < Math.min(cells.size(), hadWords.length); at++) {
+      hadWords[at] |= hasLetter(cells.get(at));
     }
     return false;
   }
 
+  /** Whether {@link #finish} would throw now. */
+  boolean awaitsMoreRows() {
+    return unlessRowsFollow != null;
+  }
+
   /** To be called after the last line. */
   void finish() {
-    if (unclearIfLast > 0) {
-      requireFormat(unclearIfLast);
+    if (unlessRowsFollow != null) {
+      throw unlessRowsFollow;
     }
   }
 
-  private Verdict judge(List<String> cells) {
-    int labelAt = labelAt(cells);
+  private static boolean isFootnote(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isBlank()).count() == 1;
+  }
+
+  private Verdict judge(List<String> cells, int labelAt) {
     boolean hasId = !isEmpty(cells, idAt);
     if ((labelAt < 0 && !(hasId && mayBeLabel(cells.get(idAt).strip())))
         || saysHowItApplies(cells)) {
@@ -111,28 +123,28 @@ final class TotalLines {
     } else if (labelAt != idAt && hasId) {
       // The id may be a count of the rows.
       return !signs.hasWords() && signs.sumDigits() > 0 ? Verdict.UNCLEAR : Verdict.ROW;
-    } else if (signs.hasWords() || !isLabel(cells.get(labelAt))) {
+    } else if (!isLabel(cells.get(labelAt))) {
       return signs.lacksWords() && signs.terms() > 0 ? Verdict.UNCLEAR : withUnknownLabel(signs);
-    } else if (signs.sumDigits() >= TELLING_DIGITS
-        || (signs.sumDigits() > 0 && signs.lacksUsualWords())
-        || (signs.terms() > 1 && !hasId)) {
-      return Verdict.TOTAL;
+    } else if (signs.hasWords()) {
+      return signs.terms() > 0 ? Verdict.UNCLEAR : Verdict.ROW;
+    } else if (hasId) {
+      return columns.size() > 1 ? Verdict.UNCLEAR : Verdict.ROW;
     }
-    return hasId && (signs.terms() > 0 || signs.hasGaps()) ? Verdict.UNCLEAR : Verdict.ROW;
+    return signs.terms() > 1 ? Verdict.TOTAL : Verdict.ROW;
   }
 
-  /** In a short file 1, 2 and 3 are usual, so the line must also be unlike the rows. */
+  /** In a short file 1, 2 and 3 are usual, so such a line is a row if it has words of its own. */
   private Verdict withUnknownLabel(Signs signs) {
     if (signs.terms() < 2) {
       return Verdict.ROW;
-    } else if (signs.lacksWords() && !signs.hasWords() && idsHadDigits) {
-      return Verdict.UNCLEAR;
     }
-    boolean sumsMany = signs.terms() > 2;
-    boolean isUnlikeRows =
-        signs.lacksWords()
-            || (signs.hasWords() ? idsHadDigits && sumsMany : idsHadDigits || sumsMany);
-    return isUnlikeRows ? Verdict.UNCLEAR_IF_LAST : Verdict.ROW;
+    boolean isTelling = signs.sumDigits() >= TELLING_DIGITS;
+    if (!signs.hasWords()) {
+      return signs.lacksWords() && (idsHadDigits || isTelling)
+          ? Verdict.UNCLEAR
+          : Verdict.UNCLEAR_IF_LAST;
+    }
+    return signs.lacksWords() || idsHadDigits || isTelling ? Verdict.UNCLEAR_IF_LAST : Verdict.ROW;
   }
 
   private Signs signsOf(List<String> cells, int labelAt) {
@@ -140,15 +152,13 @@ final class TotalLines {
     long digits = 0;
     boolean allAreSums = true;
     boolean hasWords = false;
-    boolean hasGaps = false;
-    long mostWithWords = 0;
+    boolean lacksWords = false;
     for (int at = 0; at < columns.size(); at++) {
       if (at == labelAt || at == idAt || options.obeys(columns.get(at))) {
         continue;
       }
       if (isEmpty(cells, at)) {
-        hasGaps = true;
-        mostWithWords = Math.max(mostWithWords, rowsWithWords[at]);
+        lacksWords |= hadWords[at];
       } else if (hasWords(cells.get(at))) {
         hasWords = true;
       } else {
@@ -159,14 +169,7 @@ final class TotalLines {
         allAreSums &= summed > 1 || own == 0;
       }
     }
-    boolean lacksWords = mostWithWords > 0;
-    return new Signs(
-        terms,
-        allAreSums ? digits : 0,
-        hasWords,
-        hasGaps,
-        lacksWords,
-        lacksWords && mostWithWords == rows);
+    return new Signs(terms, allAreSums ? digits : 0, hasWords, lacksWords);
   }
 
   /** A spreadsheet may add up revisions, but it marks no total as a patch or a delete. */
@@ -184,19 +187,18 @@ final class TotalLines {
     return id.length() > 1 || (id.length() == 1 && id.charAt(0) > 'z');
   }
 
-  private void requireFormat(long line) {
-    if (options.format == null) {
-      throw new ImportException(
-          line,
-          "this could be a line of totals or a row. Delete it, or pass --format csv if it is a row");
-    }
+  private static ImportException refusal(long line, String label) {
+    return new ImportException(
+        line,
+        "this could be a line of totals or a row. Pass --total %s to leave it out, or --no-totals if it is a row"
+            .formatted(Checks.quote(label)));
   }
 
   private boolean isEmpty(List<String> cells, int at) {
     return at >= cells.size() || options.cell(cells.get(at).strip(), false) == null;
   }
 
-  private static boolean hasDigit(String cell) {
+  static boolean hasDigit(String cell) {
     return cell.chars().anyMatch(Character::isDigit);
   }
 
@@ -217,7 +219,7 @@ final class TotalLines {
     return isLabel(cell) || (space >= 0 && isLabel(cell.substring(space)));
   }
 
-  private static boolean hasWords(String cell) {
+  static boolean hasWords(String cell) {
     return hasLetter(cell) && !ColumnSums.hasExponent(cell) && Money.read(cell, true) == null;
   }
 

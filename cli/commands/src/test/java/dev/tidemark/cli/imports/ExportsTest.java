@@ -87,10 +87,9 @@ class ExportsTest extends FilesTest {
         arguments("id,from\n1,0000-00-00\n2,2026年3月5日\n", "1 {}|2 {'from':'2026-03-05'}"),
         arguments("Prices\nid,'Price\n(incl. VAT)'\n1,9.5\n", "1 {'price_incl_vat':9.5}"),
         arguments(
-            "id,title,price\n1,Mug,$4\n2,Jug,$5\nTotal,,$9\n",
+            "id,title,price\n1,Mug,$4\n2,Jug,$5\n,Total,$9\n",
             "1 {'title':'Mug','price':4.0}|2 {'title':'Jug','price':5.0}"),
-        arguments("id,title\n1,Mug\nTotal,Cereal\n", "1 {'title':'Mug'}|Total {'title':'Cereal'}"),
-        arguments("id,price\n1,4\nTotal,5\n", "1 {'price':4.0}|Total {'price':5.0}"));
+        arguments("id,title\n1,Mug\nTotal,Cereal\n", "1 {'title':'Mug'}|Total {'title':'Cereal'}"));
   }
 
   @Test
@@ -113,7 +112,7 @@ class ExportsTest extends FilesTest {
           """
           id,price      | 1,from 5 to 9 | price is a keyword
           id,rooms      | 1,'hall,loft' | --split rooms
-          id,name,price | 1,Mug,4/2,Jug,5/Sum,,9 | Line 4 is a sum of the others, and is left out
+          id,name,price | 1,Mug,4/2,Jug,5/,Sum,9 | Line 4 is a sum of the others, and is left out
           """)
   void saysWhatItCouldNotTell(String header, String lines, String doubt) throws IOException {
     read(header + "\n" + lines.replace('/', '\n') + "\n");

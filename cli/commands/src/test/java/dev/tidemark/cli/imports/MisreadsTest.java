@@ -429,6 +429,22 @@ class MisreadsTest extends FilesTest {
     assertThat(read(file, "--id=" + file.substring(0, file.indexOf(',')))).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,price\na,Oak,4.50\nartikel,preis,bezeichnung\nb,7,Esche\n",
+        "id;stock;title;note\n1;4;Oak;\n2;;Ash;new\ntuote;nimi;määrä;\n3;Jalava;12;\n"
+      })
+  void aJoinedHeaderIsKnownByTheNumbersThatMoveBelowIt(String file) throws IOException {
+    assertThatThrownBy(() -> read(file)).hasMessageContainingAll("another file", "--format csv");
+    assertThat(read(file, "--format=CSV")).hasSize((int) file.lines().count() - 1);
+  }
+
+  @Test
+  void wordsMayFollowNumbersInAColumn() throws IOException {
+    assertThat(read("id,title,size\na,Boot,42\nb,Hat,S\nc,Cap,M\nd,1984,A5\n")).hasSize(4);
+  }
+
   @Test
   @KnownBug(
       id = "CLI-29",

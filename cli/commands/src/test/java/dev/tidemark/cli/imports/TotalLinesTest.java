@@ -2,9 +2,12 @@ package dev.tidemark.cli.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.known.KnownBug;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,15 +28,19 @@ class TotalLinesTest extends FilesTest {
         "id,price/a,'$1,000.50'/b,$20/Sum,'$1,020.50'",
         "id;price/a;1.000,50 €/b;20 €/Summe;1.020,50 €",
         "id,price/a,33.33/b,33.33/Total,66.67",
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,,9",
+        "id,price/a,10.25/b,20.50/soma,30.75",
+        "id,stock/a,1/b,2/Jumlah,3",
         "id,title,stock,_revision/a,Oak,1,1/b,Ash,2,1/Total,,3,2",
         "id,title,stock/a,Oak,4/b,Ash,5/Subtotal,,9/,,/Total,,9"
       })
-  void sumsAreLeftOutHoweverTheRowsAreSaved(String table) throws IOException {
+  void sumsAreLeftOutOnceTheyAreNamedAsTheRefusalSays(String table) throws IOException {
     for (String mode : MODES) {
+      Throwable refusal = catchThrowable(() -> ids(table, mode, "--format=CSV"));
+      assertThat(refusal).hasMessageContainingAll("line 4", "--total", "--no-totals");
+      String label = refusal.getMessage().replaceAll(".*--total .(.*). to leave.*", "$1");
       doubts.clear();
 
-      assertThat(ids(table, mode)).as(mode).containsExactly("a", "b");
+      assertThat(ids(table, mode, "--total=" + label, "--total=Total")).containsExactly("a", "b");
       assertThat(doubts).anyMatch(each -> each.endsWith("a sum of the others, and is left out."));
     }
   }
@@ -41,12 +48,9 @@ class TotalLinesTest extends FilesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9",
+        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,8",
         "brand,id,price,stock/Shell,100231,31.5,4/Total,100232,28.9,7/Total,100233,8.9,12",
         "brand,id,price,offer/Shell,1,31.5,1/Shell,2,4,0/Total,7,28.9,1",
-        "id,uses/the,40/of,25/sum,3",
-        "id,stock/a,0/b,0/Total,0",
-        "id,stock/a,4/b,5/Colgate Total,9",
         "id,title,stock/a,Oak,4/b,Ash,5/Colgate Total,,3",
         "id,title,stock/1,Oak,4/2,Ash,5/3,Total,9",
         "id,stock,_delete/a,4,/b,,1/Total,,1"
@@ -62,8 +66,8 @@ class TotalLinesTest extends FilesTest {
     String table = "id,title,price/a,Oak,4/b,Ash,5/Total,,7";
 
     assertThatThrownBy(() -> ids(table, "--upsert"))
-        .hasMessageContainingAll("line 4", "totals", "--format csv");
-    assertThat(ids(table, "--upsert", "--format=CSV")).containsExactly("a", "b", "Total");
+        .hasMessageContainingAll("line 4", "totals", "--no-totals");
+    assertThat(ids(table, "--upsert", "--no-totals")).containsExactly("a", "b", "Total");
     assertThatThrownBy(() -> ids(table)).hasMessageContaining("line 4");
   }
 
@@ -71,6 +75,11 @@ class TotalLinesTest extends FilesTest {
   @ValueSource(
       strings = {
         "id,title,price/a,Oak,4/b,,5/Total,,9",
+        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9",
+        "id,title,stock/a,Oak,104/b,Ash,25/Total,,129",
+        "id,uses/the,40/of,25/sum,3",
+        "id,stock/a,0/b,0/Total,0",
+        "id,stock/a,4/b,5/Colgate Total,9",
         "id,title,brand,price/a,Oak,Elm,4/b,Ash,Elm,5/Total,2 products,,9",
         "id,price,stock/a,4.5,1/b,5,2/TOTAL:,4.75,3",
         "id,stock/a,4/Subtotal,4/b,5/Subtotal,5/,/Total,9",
@@ -91,8 +100,8 @@ class TotalLinesTest extends FilesTest {
   void noLineThatCouldBeARowIsLeftOut(String table) throws IOException {
     int rows = table.replace("/,/", "/").replace("/id,stock/", "/").split("/", -1).length - 1;
     for (String mode : MODES) {
-      assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("totals", "--format csv");
-      assertThat(ids(table, mode, "--format=CSV")).hasSize(rows);
+      assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("totals", "--no-totals");
+      assertThat(ids(table, mode, "--no-totals")).hasSize(rows);
     }
   }
 
@@ -101,7 +110,27 @@ class TotalLinesTest extends FilesTest {
     String table =
         "id,title,stock/a,Oak,4/b,Ash,5/Total,,9/id,title,stock/c,Elm,1/d,Fir,2/Total,,3";
 
-    assertThat(ids(table)).containsExactly("a", "b", "c", "d");
+    assertThat(ids(table, "--total=Total")).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void aTotalWithoutAnIdCannotBeARow() throws IOException {
+    assertThat(ids("title,id,stock/Oak,a,4/Ash,b,5/Total,,9")).containsExactly("a", "b");
+  }
+
+  @Test
+  void aLabelLeavesOutNoRowThatHasItAsAValue() throws IOException {
+    assertThat(ids("brand,id,stock/Shell,a,4/Total,b,5/Total,2,9", "--total=Total"))
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void aStreamIsNotHandedALineThatItsEndWillShowToBeSuspect() throws IOException {
+    var text = new BufferedReader(new StringReader("id,stock\nA-1,4\nA-2,5\nJumlah,9\n"));
+    var rows = new CsvRows(text, new ReadOptions(), doubts::add);
+
+    assertThat(List.of(rows.next().line(), rows.next().line())).containsExactly(2L, 3L);
+    assertThatThrownBy(rows::next).hasMessageContainingAll("line 4", "totals");
   }
 
   @ParameterizedTest
@@ -114,20 +143,23 @@ class TotalLinesTest extends FilesTest {
         "id,title,brand,stock/a,Oak,Elm,4/b,Ash,Elm,5/All,2 products,,9",
         "id,stock/A-1,4/A-2,5/Σύνολο,9",
         "id,stock/oak,4/ash,5/elm,7/Kokku,16",
+        "id,stock/oak,4/ash,5/Kokku,9/Printed on Monday,",
+        "id,stock/oak,4/ash,5/Lauad,9/elm,1/fir,7/Toolid,8",
+        "id,title,price/oak,Oak,10.25/ash,Ash,20.50/Jumlah,Semua,30.75",
         "id,title,stock/A-1,Oak,4/A-2,Ash,5/A-3,Elm,7/Ukupno,All products,16",
         "id,title,stock/A-1,Oak,4/A-2,Ash,5/Tables,,9/B-1,Elm,1"
       })
   void aSumUnderAnUnknownLabelStopsTheImport(String table) throws IOException {
     for (String mode : MODES) {
-      assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("totals", "--format csv");
-      assertThat(ids(table, mode, "--format=CSV")).hasSize(table.split("/", -1).length - 1);
+      assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("totals", "--no-totals");
+      assertThat(ids(table, mode, "--no-totals")).hasSize(table.split("/", -1).length - 1);
     }
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,stock/oak,1/ash,2/elm,3",
+        "id,stock/oak,1/ash,2/elm,3/fir,4",
         "id,title,stock/a,Oak,1/b,Ash,2/c,,3",
         "id,title,stock/A-1,Oak,1/A-2,Ash,2/A-3,,3",
         "id,title,stock/oak,Oak,1/ash,Ash,2/elm,,3/fir,Fir,1",
@@ -139,9 +171,9 @@ class TotalLinesTest extends FilesTest {
   }
 
   @Test
-  @KnownBug(id = "CLI-38", fails = "Jumlah")
+  @KnownBug(id = "CLI-38", fails = "Jumlah", limit = "import.md#what-it-reads")
   void aTotalThatLooksJustLikeARowIsNotImported() throws IOException {
-    assertThat(ids("id,stock/oak,1/ash,2/Jumlah,3")).doesNotContain("Jumlah");
+    assertThat(ids("id,title,stock/oak,Oak,1/ash,Ash,2/Jumlah,Semua,3")).doesNotContain("Jumlah");
   }
 
   private List<String> ids(String table, String... flags) throws IOException {
