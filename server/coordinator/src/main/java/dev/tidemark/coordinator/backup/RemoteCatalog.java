@@ -29,7 +29,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -73,6 +75,7 @@ public final class RemoteCatalog implements LiveCatalog {
 
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
   static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration LEADER_CHECK = Duration.ofSeconds(2);
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final Wire wire;
@@ -197,21 +200,41 @@ public final class RemoteCatalog implements LiveCatalog {
     return taken;
   }
 
+  /** A leader that is paused or cut off closes no connection, so the others are asked meanwhile. */
   private <Q, R> R ask(MemberStatus leader, Method<Q, R> method, Q request) {
-    return Failures.await(
-        wire.call(leader.member().address(), method, request, CALL_TIMEOUT.toMillis()));
+    CompletableFuture<R> answer =
+        wire.call(leader.member().address(), method, request, CALL_TIMEOUT.toMillis());
+    while (!endsSoon(answer)) {
+      if (poll().stream().anyMatch(other -> hasReplaced(other, leader)) && !answer.isDone()) {
+        throw new TidemarkException(ErrorCode.NOT_LEADER, "the leader has changed");
+      }
+    }
+    return Failures.await(answer);
+  }
+
+  private static boolean endsSoon(CompletableFuture<?> answer) {
+    return answer
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, LEADER_CHECK.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static boolean hasReplaced(MemberStatus other, MemberStatus leader) {
+    return other.leading() && other.group() == leader.group() && other.term() > leader.term();
   }
 
   private <T> T patiently(Supplier<T> attempt) {
     return patiently(PATIENCE, attempt);
   }
 
+  /** Patience counts from the first failure, or one slow attempt would leave none for a retry. */
   private <T> T patiently(Duration patience, Supplier<T> attempt) {
-    long deadlineMs = wire.nowMs() + patience.toMillis();
+    long deadlineMs = Long.MAX_VALUE;
     while (true) {
       try {
         return attempt.get();
       } catch (TidemarkException e) {
+        deadlineMs = Math.min(deadlineMs, wire.nowMs() + patience.toMillis());
         if (!e.code().retryable() || e.code() == ErrorCode.NO_ROOM || wire.nowMs() > deadlineMs) {
           throw e;
         }
@@ -220,9 +243,12 @@ public final class RemoteCatalog implements LiveCatalog {
     }
   }
 
+  private Collection<MemberStatus> poll() {
+    return Poller.poll(Network.forCommand(wire), List.copyOf(addresses), List.of()).values();
+  }
+
   private MemberStatus leader() {
-    Collection<MemberStatus> standings =
-        Poller.poll(Network.forCommand(wire), List.copyOf(addresses), List.of()).values();
+    Collection<MemberStatus> standings = poll();
     if (standings.isEmpty()) {
       throw Poller.nobodyAnswers(addresses);
     }
