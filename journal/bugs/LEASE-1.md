@@ -12,4 +12,20 @@
 
 **Test.** `EpochsTest.failoversMakeThemNeitherLongerNorShorter` and `PlannerLoopTest.aNewLeaderEndsAnEpochThatIsOverdue`.
 
-**Still open.** Keys last longer by the time that a cell has had no leader beyond a minute, or its leader was paused and stayed in office. A leader that has just restarted also begins its epoch anew. `EpochsTest.aLongOutageCountsInFull` is expected to fail. Across a restart only the time of day could count, and a clock that jumped ahead would have a prompt retry saved twice. Members that ran throughout could count all the time since the last entry. That was not built: nodes take a jump of three epochs for their own absence, and uploads under way would expire.
+## Outages
+
+Epochs still stood while no coordinator led, or the leader was paused, so the same job was ignored after one long outage.
+
+| option | why not |
+| --- | --- |
+| Count the outage on the members' steady clocks. | A restart loses them, and that is the usual outage. |
+| Count it by the time of day. | A restart after 30 minutes has the same inputs as one after a second with a clock that is ahead. The second would save a prompt retry twice. Automatic checkpoints and deleted rows' revisions would also expire during the outage. |
+| **Keep the receipt, and refuse the call.** | Built. Neither reading loses anything. |
+
+**Fix.** From feature level 2, the leader records each epoch's time of day (`EpochDates`). A call that finds a receipt whose epoch began 21 minutes ago gets 410 `forgotten`, which says that the earlier call took effect and that a new one needs another key. Calls that are known to be repeats still get their answer: numbered keys, a node's repeat of one request, and a caller's token from before the receipt. An epoch that has lasted ten minutes by the clock is ended, so no receipt is refused within its own ten. A leader reads the time of day once in its term.
+
+**Cost.** One small record a minute. After an outage a key is refused, where it would have been new, for at most 21 minutes more. If a new leader's clock is over ten minutes ahead of the last one's, a plain retry across that election can get the 410 too.
+
+**The limit.** A clock that shows none of the outage, because it was set back or stood still, leaves the cluster with the inputs of a prompt retry.
+
+**Test.** `EpochsTest.aKeyThatAnOutageHasKeptAliveIsNotTakenForARepeat` and `shortOutagesAddUp` replace the test that asked for the epochs to jump. On real processes, with a lone coordinator killed for 23 epochs, the job got 200 before the fix and 410 after it.

@@ -35,6 +35,10 @@ final class PlannerTerm {
   private final Executor courier;
   private final Runnable wake;
   private final long restores;
+
+  /** The clock is read once, so that its jumps within a term change nothing. */
+  private final long timeOfDayOffsetMs;
+
   private final Planner leader;
   private final Set<Inbox.Request<?>> unanswered =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -54,6 +58,7 @@ final class PlannerTerm {
     this.raftTerm = raftTerm;
     this.around = around;
     restores = around.restores();
+    timeOfDayOffsetMs = System.currentTimeMillis() - around.nowMs();
     Planner.Io io =
         new Planner.Io() {
           @Override
@@ -177,6 +182,7 @@ final class PlannerTerm {
           }
         };
     try {
+      leader.setTimeOfDay(timeOfDayOffsetMs + around.nowMs());
       toPlanner.accept(responder);
     } catch (RuntimeException e) {
       // Not retryable, or its caller would bring down each new planner in turn.
@@ -192,6 +198,7 @@ final class PlannerTerm {
     for (int left = answered.size(); left > 0; left--) {
       answered.remove().conclude();
     }
+    leader.setTimeOfDay(timeOfDayOffsetMs + nowMs);
     return leader.advance(nowMs, behind);
   }
 

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A call whose key has a receipt is a repeat. It is answered, and changes nothing. If the
- *       receipt is of another body or another collection, the call is refused.
+ *       receipt is of another body or another collection, the call is refused. So it is if the
+ *       receipt has outlasted its time, and the call may be a new one.
  *   <li>One whose token's epoch has closed is refused, since its receipt may be gone. So is a write
  *       below its {@link WriterWindows writer's floor}, and a call that began while its name was in
  *       another cell.
@@ -74,6 +75,7 @@ public final class CallRules {
     }
     if (receipt.isPresent()) {
       requireSameCall(catalog, call, receipt.get());
+      requireUnexpired(catalog, receipt.get(), call.token());
       return true;
     }
     if (!missing) {
@@ -316,7 +318,34 @@ public final class CallRules {
           "this was saved as change %d, which has been withdrawn; send it with a new Idempotency-Key, and upload any files again"
               .formatted(receipt.change()));
     }
+    if (write.token() != null && mayBeNew(write, write.token(), receipt)) {
+      requireUnexpired(catalog, receipt, write.token());
+    }
     return Optional.of(new Call.Saved(receipt.change(), true));
+  }
+
+  /** A numbered key is never used again, and a node's repeat of a request is no new call. */
+  private static boolean mayBeNew(Call.Write write, WriteToken token, Receipt receipt) {
+    return NumberedKey.parse(write.key()) == null
+        && !RecreatedCollections.isOfRequest(receipt.digest(), write.digest(), token);
+  }
+
+  /**
+   * An outage keeps a receipt past the time after which its key may be used for a new call. Taken
+   * for a repeat, that call would be acknowledged and ignored. Only a caller's token from before
+   * the receipt shows that it is none ({@code EpochsTest}).
+   */
+  private static void requireUnexpired(Catalog catalog, Receipt receipt, WriteToken token) {
+    int age = catalog.receipts().ageOf(receipt);
+    boolean beganBefore =
+        !token.lent()
+            && !token.equals(WriteToken.NONE)
+            && catalog.revisions().pastBreaks(token).epoch() <= catalog.uploadEpoch() - age;
+    if (!beganBefore && catalog.receipts().dates().epochsSince(age) > Receipts.KEPT_EPOCHS) {
+      throw new TidemarkException(
+          ErrorCode.FORGOTTEN,
+          "a call with this Idempotency-Key and body has taken effect, too long ago to tell whether this is its repeat. If this is a new call, send it with another key");
+    }
   }
 
   private static void requireAwaited(Catalog catalog, long id, String name, Call.Write write) {

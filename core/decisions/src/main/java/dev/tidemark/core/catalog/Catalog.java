@@ -147,6 +147,7 @@ public final class Catalog {
       case CatalogRecord.VersionsSkipped _ ->
           collections.replaceAll((_, state) -> new CollectionEdit(state).skipVersion().result());
       case CatalogRecord.NumbersSkipped(long base) -> skipTo(base);
+      case CatalogRecord.EpochDated(long timeMs) -> receipts.dates().datePresent(timeMs);
       case CatalogRecord.EpochsSkipped(long total) -> skippedEpochs = total;
       case CatalogRecord.EpochStarted _ -> {
         uploadEpoch++;

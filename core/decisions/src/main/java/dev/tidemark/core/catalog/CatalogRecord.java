@@ -35,6 +35,9 @@ public sealed interface CatalogRecord {
   /** Begins an upload epoch, and so ends the oldest one that could still be committed. */
   record EpochStarted() implements CatalogRecord {}
 
+  /** The present upload epoch began at this time of day. See {@link EpochDates}. From level 2. */
+  record EpochDated(long timeMs) implements CatalogRecord {}
+
   /** Says how many of the upload epochs so far were jumped over. See {@link Breaks#age}. */
   record EpochsSkipped(long total) implements CatalogRecord {}
 

@@ -80,6 +80,10 @@ public final class InheritedKeys {
     return tables.getOrDefault(id, Map.of());
   }
 
+  Stream<ReceiptTable> tables() {
+    return tables.values().stream().flatMap(own -> own.values().stream());
+  }
+
   void startEpoch() {
     size = 0;
     for (Map<Long, ReceiptTable> own : tables.values()) {

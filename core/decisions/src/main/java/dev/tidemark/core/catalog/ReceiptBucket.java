@@ -117,6 +117,15 @@ public final class ReceiptBucket {
     return null;
   }
 
+  /** For a key that it has. */
+  int ageOf(long key) {
+    return IntStream.concat(
+            IntStream.range(0, buffered).filter(index -> keys[index] == key).map(this::ageAt),
+            IntStream.range(0, runs.size()).filter(age -> runs.get(age).find(key) != null))
+        .min()
+        .orElseThrow();
+  }
+
   /** The buffer stays in order of age, so one from another catalog may go before others. */
   void put(Receipt receipt, int age) {
     if (buffered == keys.length) {

@@ -30,6 +30,11 @@ final class ReceiptTable {
     return bucket == null ? null : bucket.find(key);
   }
 
+  /** For a key that it has. */
+  int ageOf(long key) {
+    return Objects.requireNonNull(buckets[ReceiptBucket.numberOf(key)]).ageOf(key);
+  }
+
   void put(Receipt receipt) {
     put(receipt, 0);
   }

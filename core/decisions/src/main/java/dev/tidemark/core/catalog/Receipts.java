@@ -46,9 +46,10 @@ public final class Receipts {
       List<ReceiptBucket.Image> table,
       List<WriterWindows.Image> windows,
       StagedReceipts staged,
-      List<InheritedKeys.Image> inherited) {
+      List<InheritedKeys.Image> inherited,
+      List<Long> dates) {
     public static final Image EMPTY =
-        new Image(List.of(), List.of(), StagedReceipts.NONE, List.of());
+        new Image(List.of(), List.of(), StagedReceipts.NONE, List.of(), List.of());
 
     /** Formats 1 to 4 have each epoch's receipts as (key, digest, change), oldest epoch first. */
     @SuppressWarnings("ArrayRecordComponent") // It is only read.
@@ -78,13 +79,15 @@ public final class Receipts {
           table.stream().map(it -> new ReceiptBucket(it).without(unwanted).image()).toList(),
           windows,
           staged,
-          inherited);
+          inherited,
+          dates);
     }
   }
 
   private final ReceiptTable table;
   private final WriterWindows windows;
   private final InheritedKeys inherited;
+  private final EpochDates dates;
   private StagedReceipts staged;
 
   // Only a planner sets a limit and refuses calls. No image has these three.
@@ -100,10 +103,11 @@ public final class Receipts {
     windows = new WriterWindows(table, image.windows());
     staged = image.staged();
     inherited = new InheritedKeys(image.inherited());
+    dates = new EpochDates(image.dates());
   }
 
   Image image() {
-    return new Image(table.image(), windows.image(), staged, inherited.image());
+    return new Image(table.image(), windows.image(), staged, inherited.image(), dates.image());
   }
 
   public void stage(StagedReceipts more) {
@@ -135,6 +139,19 @@ public final class Receipts {
   /** The receipt of a text in a collection, or in those that it was restored from. */
   Optional<Receipt> find(long id, String text) {
     return find(key(id, text)).or(() -> inherited.find(id, text));
+  }
+
+  /** How many epochs have begun since a receipt that was found here was put. */
+  int ageOf(Receipt found) {
+    return Stream.concat(Stream.of(table), inherited.tables())
+        .filter(each -> found.equals(each.find(found.key())))
+        .mapToInt(each -> each.ageOf(found.key()))
+        .findFirst()
+        .orElse(0);
+  }
+
+  public EpochDates dates() {
+    return dates;
   }
 
   InheritedKeys inherited() {
@@ -190,6 +207,7 @@ public final class Receipts {
     windows.moveAll();
     table.startEpoch();
     inherited.startEpoch();
+    dates.startEpoch();
     charged.clear();
     chargedInAll = 0;
   }

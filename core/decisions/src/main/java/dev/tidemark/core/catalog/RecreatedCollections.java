@@ -28,6 +28,10 @@ final class RecreatedCollections {
     return Long.numberOfTrailingZeros(difference(stamp, digest)) >= BODY_BITS;
   }
 
+  static boolean isOfRequest(long stamp, long digest, WriteToken token) {
+    return token.requestId() != 0 && difference(stamp, stamp(digest, token)) == 0;
+  }
+
   private static long difference(long stamp, long other) {
     return (stamp ^ other) & Receipt.DIGEST_MASK;
   }
@@ -65,9 +69,8 @@ final class RecreatedCollections {
       WriteToken token,
       long digest,
       LongFunction<Optional<Long>> stampIn) {
-    if (token.requestId() != 0
-        && stamps(catalog, collection, token, stampIn)
-            .anyMatch(it -> difference(it, stamp(digest, token)) == 0)) {
+    if (stamps(catalog, collection, token, stampIn)
+        .anyMatch(it -> isOfRequest(it, digest, token))) {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, why(collection));
     }
   }

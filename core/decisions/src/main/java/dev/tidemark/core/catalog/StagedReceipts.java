@@ -40,6 +40,10 @@ public record StagedReceipts(long attempt, List<ReceiptBucket.Image> buckets) {
   private static CatalogImage withTable(CatalogImage backup, List<ReceiptBucket.Image> table) {
     return backup.with(
         new Receipts.Image(
-            table, backup.receipts().windows(), NONE, backup.receipts().inherited()));
+            table,
+            backup.receipts().windows(),
+            NONE,
+            backup.receipts().inherited(),
+            backup.receipts().dates()));
   }
 }

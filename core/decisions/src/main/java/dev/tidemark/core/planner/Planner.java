@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.EpochDates;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
@@ -32,6 +33,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.FeatureLevels;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -151,6 +153,25 @@ public final class Planner {
   public void resumeEpoch(long ageMs) {
     nextEpochAt -= Math.min(ageMs, 2 * state.settings().epochMs() - 1);
     var _ = startDueEpochs();
+  }
+
+  /**
+   * To be called before each call and each {@link #advance}, for the {@link EpochDates}. An epoch
+   * that an outage has drawn out is ended, so that new receipts do not share its date.
+   */
+  public void setTimeOfDay(long timeMs) {
+    if (state.catalog().level() < FeatureLevels.SECOND || !state.catalog().hasHadCollections()) {
+      return;
+    }
+    EpochDates dates = state.catalog().receipts().dates();
+    dates.setClock(timeMs, state.settings().epochMs());
+    if (dates.epochsSince(0) >= Catalog.OPEN_EPOCHS) {
+      nextEpochAt = state.now();
+      var _ = startDueEpochs();
+    }
+    if (!dates.isPresentDated()) {
+      state.record(new CatalogRecord.EpochDated(timeMs));
+    }
   }
 
   public void connected(String peer) {

@@ -75,7 +75,9 @@ public final class UnarchivedLog {
     boolean isChange = false;
     boolean mayFollowALoss = false;
     for (CatalogRecord record : entry.batch().records()) {
-      isChange |= !(record instanceof CatalogRecord.EpochStarted);
+      isChange |=
+          !(record instanceof CatalogRecord.EpochStarted
+              || record instanceof CatalogRecord.EpochDated);
       mayFollowALoss |= record instanceof CatalogRecord.NumbersSkipped;
       if (record instanceof CatalogRecord.Dropped) {
         lastDrop = catalog.position();
