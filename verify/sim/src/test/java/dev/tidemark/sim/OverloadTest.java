@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,26 @@ class OverloadTest extends Script {
     settle();
   }
 
+  /** These are too long to be refused by their estimate, so each that is saved is built first. */
+  @Test
+  void fewOfTheWritesThatAreRefusedAreBuilt() {
+    fill(10, 1, 200, 0.945);
+    var files = new HashSet<>(sim.store.files());
+    int before = files.size();
+    var writes = new ArrayList<Client.Write>();
+    for (int at = 0; at < 2_000; at++) {
+      int first = sim.dice.between(0, rows - 10);
+      writes.add(write(SHOP + at % shops, IntStream.range(first, first + 10), Row.BYTES));
+      run(3);
+      files.addAll(sim.store.files());
+    }
+
+    figure("uploads", files.size() - before);
+    assertThat(refusedAmong(writes)).isGreaterThan(writes.size() * 3 / 4);
+    assertThat(files.size() - before).as("uploads").isLessThan(writes.size() / 2);
+    settle();
+  }
+
   private void assertRecovery() {
     assertThat(refusedAmong(updates(800, 20))).as("refused in the overload").isPositive();
     updates(20, SECOND);
@@ -69,7 +90,7 @@ class OverloadTest extends Script {
     settle();
     collection("ballast", 1, 1, 0);
     for (int id = 0; share * BUDGET - resident() > 20_000; id++) {
-      long bytes = Math.min(250_000, (long) (share * BUDGET - resident()) * 3 / 4);
+      long bytes = Math.min(250_000, Math.round(0.75 * (share * BUDGET - resident())));
       served("ballast", saved(write("ballast", IntStream.of(id), bytes)), 10 * SECOND);
     }
     settle();

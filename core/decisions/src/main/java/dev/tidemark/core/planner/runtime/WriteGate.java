@@ -39,6 +39,7 @@ public final class WriteGate {
   private final Quota quota;
   private final WriteAdmission room;
   private final TailAdmission tail;
+  private final BuildThrottle builds;
 
   private @Nullable Refused last;
   private long refusedAt;
@@ -50,6 +51,7 @@ public final class WriteGate {
     this.collection = collection;
     this.quota = quota;
     this.room = room;
+    this.builds = new BuildThrottle(collection, room);
   }
 
   public Quota quota() {
@@ -62,6 +64,7 @@ public final class WriteGate {
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
   public void admit(List<String> keys, List<Content> contents, Intake intake) {
+    builds.built(keys);
     if (lackOfRoom().isEmpty()) {
       last = null; // Or it would come back as later rows fill the room.
     }
@@ -87,6 +90,9 @@ public final class WriteGate {
         last = write;
         refusedAt = collection.now();
       }
+      if (refusal.code() == ErrorCode.NO_ROOM) {
+        builds.refused();
+      }
       throw refusal;
     }
   }
@@ -100,6 +106,14 @@ public final class WriteGate {
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
   public boolean admit(String key, TailEntry entry, Intake intake) {
+    boolean admitted = admitByEstimate(key, entry, intake);
+    if (!admitted && intake == Intake.ROWS) {
+      builds.beforeBuilding(key, entry);
+    }
+    return admitted;
+  }
+
+  private boolean admitByEstimate(String key, TailEntry entry, Intake intake) {
     boolean onlyDeletes = intake != Intake.ROWS;
     if (intake == Intake.TOMBSTONES && !quota.allows(entry::heapBytes)) {
       // What stays of a delete is shorter than its line, so no worker need measure it.
