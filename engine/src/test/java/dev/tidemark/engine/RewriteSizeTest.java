@@ -168,6 +168,21 @@ class RewriteSizeTest extends EditingTest {
     assertThat(length()).as("deleted rows that had no values").isLessThanOrEqualTo(before);
   }
 
+  @Test
+  void aSealOfSmallRowsShrinksWhenAFewAreDeleted() throws IOException {
+    finalizeUpgrade();
+    write(each(n -> "'rev':" + n));
+
+    for (int nth : new int[] {500, 100}) {
+      long before = length();
+      deleteEvery(nth);
+      compactAll();
+
+      assertThat(length()).isLessThan(before);
+      assertThat(total()).isEqualTo(2_000 - 2_000 / nth);
+    }
+  }
+
   private static String[] each(IntFunction<String> fields) {
     return IntStream.range(0, 2_000)
         .mapToObj(n -> "{'id':'%d',%s}".formatted(n, fields.apply(n)))

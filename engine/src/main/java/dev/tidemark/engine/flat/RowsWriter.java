@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.RowMark;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.InvalidObjectException;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowsWriter {
   private static final int PART_HEAP_PER_ROW = 16;
+
+  /** Deletes of larger rows free more than seal numbers take, before they have filled their room. */
+  private static final int SMALL_ROW_BYTES = 128;
 
   private final CollectionSpec spec;
   private final Origins origins;
@@ -70,11 +74,33 @@ final class RowsWriter {
             >= 0;
   }
 
+  /**
+   * Whether these are small plain rows from which others were dropped, and whose seal numbers would
+   * get wider. A seal stores none, so its first rewrite added more than a few deletes had freed
+   * ({@code RewriteSizeTest}).
+   */
+  private boolean wouldGrowByNumbers() {
+    List<RowsObject> sources = origins.sources;
+    if (sources.stream().noneMatch(it -> it.sealWidth() < Numbers.widthOf(newestSeal))) {
+      return false;
+    }
+    int from = rows.getFirst().shard();
+    int to = rows.getLast().shard() + 1;
+    return sources.stream().mapToLong(it -> it.start(to) - it.start(from)).sum() > rows.size()
+        && storedBytesPerRow() < SMALL_ROW_BYTES
+        && rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.PLAIN);
+  }
+
+  private long storedBytesPerRow() {
+    return origins.sources.stream().mapToLong(RowsObject::valuesLength).sum()
+        / origins.sources.stream().mapToLong(RowsObject::size).sum();
+  }
+
   static ByteBuffer write(
       CollectionSpec spec, List<SealedRow> rows, boolean mayListMarks, Scratch scratch) {
     var writer = new RowsWriter(spec, rows, true);
     boolean needsRoom = writer.roomy && !rows.stream().allMatch(SealedRow::isDelete);
-    boolean listed = mayListMarks && !needsRoom && ListedMarks.suit(rows);
+    boolean listed = mayListMarks && !needsRoom && (ListedMarks.suit(rows) || writer.wouldGrowByNumbers());
     return writer.writeParts(StoredMarks.repeatedIn(rows), listed, scratch);
   }
 
@@ -203,10 +229,8 @@ final class RowsWriter {
           ? WriteCores.map(rows.size(), parts, part -> writtenAhead(part, scratch))
           : parts;
     }
-    long storedBytes = origins.sources.stream().mapToLong(RowsObject::valuesLength).sum();
-    long storedRows = origins.sources.stream().mapToLong(RowsObject::size).sum();
     // A job is given as much heap as its rows have bytes, which for small rows is one part's.
-    boolean fit = storedBytes / storedRows >= (long) PART_HEAP_PER_ROW * spec.fields().size();
+    boolean fit = storedBytesPerRow() >= (long) PART_HEAP_PER_ROW * spec.fields().size();
     return fit && rows.size() >= JobCores.LEAST_ROWS
         ? JobCores.map(parts, part -> writtenAhead(part, scratch))
         : parts;
