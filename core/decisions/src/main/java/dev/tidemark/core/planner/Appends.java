@@ -42,9 +42,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    if (call.collectionId() != spec.id()
-        || call.edition() != spec.edition()
-        || !call.layout().suits(spec)) {
+    if (!call.suits(spec)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "these lines were checked for another definition");
     }

@@ -407,6 +407,9 @@ public sealed interface Call<R> {
   /**
    * Saves a small write as an entry of its collection's tail. It is refused with LOG_FULL if the
    * tail cannot take it and a seal may, and with CONFLICT if it was checked for another definition.
+   *
+   * @param indexes the digest of the index settings that its lines were weighed by. An older node
+   *     gives none.
    */
   record Append(
       String collection,
@@ -414,11 +417,23 @@ public sealed interface Call<R> {
       long edition,
       RowLayout layout,
       Write write,
-      List<ShardLines> lines)
+      List<ShardLines> lines,
+      @Nullable Long indexes)
       implements Call<Saved> {
     /** Of lines that were checked for {@code spec}. */
     public static Append of(CollectionSpec spec, Write write, List<ShardLines> lines) {
-      return new Append(spec.name(), spec.id(), spec.edition(), RowLayout.of(spec), write, lines);
+      return new Append(spec.name(), spec.id(), spec.edition(), RowLayout.of(spec), write, lines, spec.definition().indexesDigest());
+    }
+
+    /**
+     * Whether its check holds for {@code spec}. Weighed by an earlier analyzer, dense text was
+     * acknowledged and never fitted ({@code RoomCheckTest}).
+     */
+    public boolean suits(CollectionSpec spec) {
+      return collectionId == spec.id()
+          && edition == spec.edition()
+          && layout.suits(spec)
+          && (indexes == null || indexes == spec.definition().indexesDigest());
     }
 
     @Override

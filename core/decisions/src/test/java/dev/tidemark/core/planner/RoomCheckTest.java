@@ -1,5 +1,10 @@
 package dev.tidemark.core.planner;
 
+import java.util.Map;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Field;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -176,6 +181,22 @@ class RoomCheckTest {
     sealDeletes(10, true);
     appendDeletes(0, false);
     appendDeletes(10, true);
+  }
+
+  @Test
+  void linesThatWereWeighedByAnEarlierAnalyzerAreCheckedAgain() {
+    var fields = List.of(Field.of("t", FieldType.TEXT));
+    Map<String, IndexSettings> indexes = Map.of("t", IndexSettings.Text.named("whitespace"));
+    rig.call(new Call.Create(new CollectionSpec("codes", 0, 1, 1, fields, indexes), 0));
+    CollectionSpec old = rig.state("codes").spec();
+    var lines = List.of(new ShardLines(0, new byte[100], 1, 0, 0, 0));
+
+    rig.call(new Call.SetIndex("codes", "t", IndexSettings.Text.named("folded")));
+
+    assertThatThrownBy(() -> rig.call(Call.Append.of(old, write(false), lines)))
+        .hasMessageContaining("checked for another definition");
+    rig.call(Call.Append.of(rig.state("codes").spec(), write(false), lines));
+    assertThat(rig.state("codes").tail().entries()).hasSize(1);
   }
 
   private void sealDeletes(int revised, boolean findsRows) {

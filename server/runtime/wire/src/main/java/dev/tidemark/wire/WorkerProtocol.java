@@ -29,7 +29,7 @@ public final class WorkerProtocol {
       Method.of(21, External.class, Sealed.class).asWatched();
 
   /**
-   * Reads the ids in a pipeline's segment, for a node to seek their rows. A worker of 0.6.0 refuses
+   * Reads the ids in a pipeline's segment, for a node to seek their rows. An older worker refuses
    * it.
    */
   public static final Method<SegmentPage, Ids> REVISED_IDS =
