@@ -314,6 +314,11 @@ final class RowsObject implements RowTable {
     return seals.above().isRoomy() && marks != null && marks.hasRoomyEpochs();
   }
 
+  /** The bytes that most rows take for their seal numbers. */
+  int sealWidth() {
+    return seals.above().width();
+  }
+
   @Override
   public long newestSeal() {
     return header.newestSeal();
