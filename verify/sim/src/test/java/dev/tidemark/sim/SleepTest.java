@@ -349,7 +349,32 @@ class SleepTest extends Script {
   }
 
   @Test
-  @KnownBug(id = "MEM-27", fails = "which the nodes lack")
+  void aSleeperThatNoLongerFitsIsRolledBackOnlyToRowsThatFitAndAreInTheStore() {
+    cluster(1, 100 * MB);
+    sleeper(SHOP, 5);
+    steer(new Call.SetCheckpoint(SHOP, "small", true));
+    saved(write(SHOP, IntStream.range(0, 6), MB));
+    run(10 * SECOND);
+    steer(new Call.SetCheckpoint(SHOP, "lost", true));
+    StoredObject rows = sim.state(SHOP).current().rowPieces().getLast().content().rows();
+    saved(write(SHOP, IntStream.range(0, 50), MB));
+    run(10 * SECOND);
+    steer(new Call.SetCheckpoint(SHOP, "large", true));
+    saved(write(SHOP, IntStream.range(50, 60), MB));
+    sim.nodes.getFirst().restartWith(40 * MB);
+    run(10 * SECOND);
+    sim.store.lose(rows);
+
+    assertThatThrownBy(() -> steer(new Call.Rollback(SHOP, "large")))
+        .hasMessageContaining("could not wake");
+    assertThatThrownBy(() -> steer(new Call.Rollback(SHOP, "lost")))
+        .hasMessageContaining("has lost");
+    steer(new Call.Rollback(SHOP, "small"));
+
+    wake(SHOP);
+  }
+
+  @Test
   void aSleeperThatNoLongerFitsCanBeReplacedByADraftThatDoes() {
     cluster(1, 100 * MB);
     sleeper(SHOP, 60);

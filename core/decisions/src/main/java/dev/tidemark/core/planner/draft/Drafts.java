@@ -341,11 +341,17 @@ public final class Drafts {
     return ends ? statuses.status(draft) : null;
   }
 
-  /** Whether every shard serves all that a draft was given, but for writes carried over to it. */
+  /**
+   * Whether every shard serves all that a draft was given, but for writes carried over to it. If it
+   * sleeps with a collection that cannot wake, a worker must have read that from the store instead.
+   */
   static boolean isServed(CollectionRuntime draft) {
     CollectionState state = draft.state();
+    long given = Objects.requireNonNull(state.draft()).lastOwn();
     return state.opening() == null
-        && state.current().through() >= Objects.requireNonNull(state.draft()).lastOwn()
-        && draft.replicas().isCoveredBy(draft.replicas().inSync());
+        && state.current().through() >= given
+        && (draft.replicas().isAsleep() && !state.spec().opaque()
+            ? draft.jobs().readBacks().hasReadThrough(given)
+            : draft.replicas().isCoveredBy(draft.replicas().inSync()));
   }
 }

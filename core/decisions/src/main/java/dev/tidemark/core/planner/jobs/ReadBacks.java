@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.jobs;
 
+import java.util.stream.Stream;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -12,13 +13,24 @@ import java.util.Set;
 
 /**
  * Has workers read back the replacements that no node will load. A load is otherwise what shows
- * that the store has an output whole, before its inputs are deleted ({@code SleepTest}).
+ * that the store has an output whole, before its inputs are deleted ({@code SleepTest}). They
+ * also read the draft that is to replace a sleeper which cannot wake.
  */
 public final class ReadBacks {
+  /** Stands for the change of objects that are in current. */
+  private static final long CURRENT = 0;
+
+  /** What was read of current counts until nobody has asked for this long. */
+  private static final long ASKED_MS = 60_000;
+
   private final ReplicaSet collection;
   private final Losses losses;
   private final Set<Long> verified = new HashSet<>();
   private List<Waiting> wanted = List.of();
+
+  private final Set<StoredObject> readOfCurrent = new HashSet<>();
+  private long askedThrough;
+  private long askedUntil;
 
   ReadBacks(ReplicaSet collection, Losses losses) {
     this.collection = collection;
@@ -38,29 +50,55 @@ public final class ReadBacks {
     return replacements.stream().filter(this::isVerified).toList();
   }
 
-  private boolean isVerified(Waiting change) {
-    return stored(change).isEmpty() || verified.contains(change.number());
+  /**
+   * Whether current's segments up to a change have been read back. It asks for those that have not.
+   */
+  public boolean hasReadThrough(long change) {
+    if (collection.now() >= askedUntil) {
+      readOfCurrent.clear();
+    }
+    askedThrough = change;
+    askedUntil = collection.now() + ASKED_MS;
+    collection.wakeAtNextTick();
+    return unreadOfCurrent().findAny().isEmpty();
   }
 
-  private static List<StoredObject> stored(Waiting change) {
-    return change.objects().stream().filter(object -> !object.inLog()).toList();
+  private Stream<Job> unreadOfCurrent() {
+    return collection.now() >= askedUntil
+        ? Stream.empty()
+        : collection.state().current().pieces().stream()
+            .filter(piece -> piece.segment().change() <= askedThrough)
+            .map(piece -> stored(piece.content().objects()))
+            .filter(objects -> !readOfCurrent.containsAll(objects))
+            .distinct()
+            .map(objects -> new Job.Verify(CURRENT, objects));
+  }
+
+  private boolean isVerified(Waiting change) {
+    return stored(change.objects()).isEmpty() || verified.contains(change.number());
+  }
+
+  private static List<StoredObject> stored(List<StoredObject> objects) {
+    return objects.stream().filter(object -> !object.inLog()).toList();
   }
 
   boolean hasWork() {
-    return !wanted.isEmpty();
+    return !wanted.isEmpty() || unreadOfCurrent().findAny().isPresent();
   }
 
   List<Job> jobs(List<Job> running) {
-    return wanted.stream()
+    return Stream.concat(wanted.stream()
         .filter(change -> !verified.contains(change.number()))
-        .<Job>map(change -> new Job.Verify(change.number(), stored(change)))
+        .<Job>map(change -> new Job.Verify(change.number(), stored(change.objects()))), unreadOfCurrent())
         .filter(job -> !running.contains(job))
         .toList();
   }
 
   /** An output that the store lacks is built again, if the cluster built it. */
   void ended(Job.Verify job, FromPeer.JobEnded news) {
-    if (news.failure() == null) {
+    if (news.failure() == null && job.change() == CURRENT) {
+      readOfCurrent.addAll(job.objects());
+    } else if (news.failure() == null) {
       verified.add(job.change());
     } else if (news.lost() != null && !collection.isDropped()) {
       collection.state().waiting().stream()

@@ -95,7 +95,10 @@ record RoomCheck(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
     Need after = after(before, growth);
     Intake intake = growth instanceof Growth.Write write ? write.intake() : Intake.ROWS;
     return switch (intake) {
-      case ROWS, TOMBSTONES -> room.allows(after, intake) || after.whole() <= before.whole();
+      case ROWS, TOMBSTONES ->
+          room.allows(after, intake)
+              || (after.whole() <= before.whole()
+                  && (!(growth instanceof Growth.Edition) || room.hasRoomForOneCopy(after)));
       case REVISED_DELETES -> room.keepsLastCopy(before, after);
       case DELETES -> true;
     };

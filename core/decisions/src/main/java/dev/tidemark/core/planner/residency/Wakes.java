@@ -150,7 +150,8 @@ public final class Wakes {
 
   /**
    * Wakes a collection for a publish or rollback, and makes room for the drafts that it loads. Says
-   * whether the call can go on. It is to be asked again for as long as the call waits.
+   * whether the call can go on. It is to be asked again for as long as the call waits. A sleeper
+   * that no longer fits is switched where it lies, since that may be its cure ({@code SleepTest}).
    */
   public boolean prepareSwitch(CollectionRuntime collection, List<CollectionRuntime> drafts) {
     if (!collection.state().spec().onDemand()) {
@@ -158,7 +159,10 @@ public final class Wakes {
     }
     if (collection.state().isAsleep() && isHopeless(collection)) {
       ledgers.wakeRoom().reclaim();
-      throw noRoom(collection);
+      if (collection.state().spec().opaque()) {
+        throw noRoom(collection); // Only its engine could check the new files.
+      }
+      return true;
     }
     Wake wake = want(collection);
     wake.prolong();
