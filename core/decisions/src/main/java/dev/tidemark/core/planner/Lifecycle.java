@@ -146,7 +146,9 @@ final class Lifecycle {
     if (!groups.isEmpty() && !CollectionSpec.BUILT_IN_ENGINE.equals(spec.engine())) {
       throw new TidemarkException(ErrorCode.BAD_REQUEST, "only the built-in engine has synonyms");
     }
+    runtime.writes().admitSynonyms(spec.synonyms());
     redefine(runtime, spec);
+    runtime.accounts().book();
     return runtime;
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
@@ -251,7 +252,37 @@ class HeapSharesTest {
   }
 
   @Test
-  @KnownBug(id = "HEAP-4", fails = "none of 100 was refused")
+  void equalSynonymsNeedThatRoomOnceAndFreeItWithTheirLastCollection() {
+    rig = new Rig();
+    rig.addNodes(1, Rig.MB / 8);
+    for (String name : List.of("a", "b", "c")) {
+      rig.call(new Call.Create(sleeper(name).withResidency(null), 0));
+    }
+    var others = new Call.SetSynonyms("c", synonyms("other"));
+
+    for (String name : List.of("a", "b")) {
+      rig.call(new Call.SetSynonyms(name, synonyms("shared")));
+    }
+    for (String name : List.of("a", "b")) {
+      assertThatThrownBy(() -> rig.call(others)).hasMessageContaining("room for these synonyms");
+      rig.call(new Call.Drop(name));
+    }
+
+    rig.call(others);
+  }
+
+  @Test
+  void aSleeperTakesOnlySynonymsThatItCanWakeWith() {
+    rig = new Rig();
+    rig.addNodes(1, Rig.MB / 16);
+    rig.call(new Call.Create(sleeper("a"), 0));
+
+    assertThatThrownBy(() -> rig.call(new Call.SetSynonyms("a", synonyms("shared"))))
+        .hasMessageContaining("room for these synonyms");
+    rig.call(new Call.SetSynonyms("a", synonyms("shared").subList(0, 1_000)));
+  }
+
+  @Test
   void synonymsNeedRoomOnTheirNodes() {
     rig = new Rig();
     rig.addNodes(1, 4 * Rig.MB);

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.memory;
 
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -21,6 +22,9 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
 
   /** Books only some replicas. The next pass does the rest. */
   public void book(Collection<ReplicaState> replicas) {
+    CollectionSpec spec = collection.state().spec();
+    List<List<String>> synonyms = collection.maySleep() ? List.of() : spec.synonyms();
+    replicas.forEach(replica -> ledgers.of(replica.node()).synonyms().hold(replica, synonyms));
     forEachShare(
         replicas,
         (replica, share) ->
@@ -67,7 +71,7 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       long steady =
           footprint.steady(active, ahead, replacements) + (active.isEmpty() ? 0 : patched);
       long patchRoom = kept.isEmpty() ? 0 : footprint.patchRoom(patched, kept);
-      long saved = kept.isEmpty() ? 0 : footprint.saved(kept) + patched + patchRoom;
+      long saved = kept.isEmpty() ? 0 : footprint.saved(kept) + patched + patchRoom + footprint.ownSynonyms();
       // What a replacement will free is counted on only once it is in next.
       long growth = 0;
       for (Waiting change : replacements) {

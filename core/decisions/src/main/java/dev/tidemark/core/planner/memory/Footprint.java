@@ -421,7 +421,7 @@ public final class Footprint {
               : builtFor(draft, shards).orElseGet(() -> patchedIn(rows, shards));
         };
     return new Growth.Edition(
-        shards -> edition.chargeFor(shards) + PATCHED_COPIES * patched.applyAsLong(shards),
+        shards -> edition.chargeFor(shards) + PATCHED_COPIES * patched.applyAsLong(shards) + ownSynonyms(),
         shards -> {
           var both = new HashSet<>(edition.objectsFor(shards));
           state.current().piecesOf(shards).forEach(it -> both.addAll(it.content().objects()));
@@ -509,6 +509,12 @@ public final class Footprint {
     return collection.isWaking() ? tail.of(shards) + storedPatchRoom(shards) / PATCHED_COPIES : 0;
   }
 
+  /** What each copy of an on-demand collection takes for its synonyms, which go when it sleeps. */
+  long ownSynonyms() {
+    CollectionSpec spec = collection.state().spec();
+    return spec.onDemand() ? HeldSynonyms.weigh(spec.synonyms()) : 0;
+  }
+
   /** What copies that begin with nothing come to, with every saved write. */
   public Need toWake() {
     long largest =
@@ -518,7 +524,7 @@ public final class Footprint {
     List<Content> patches = waitingPatches();
     return new Need(
         collection.state().spec(),
-        shards -> saved(shards) + patchRoom(patches, shards) + storedPatchRoom(shards),
+        shards -> saved(shards) + patchRoom(patches, shards) + storedPatchRoom(shards) + ownSynonyms(),
         largest);
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.memory;
 
+import java.util.List;
 import dev.tidemark.model.ShardSet;
 import java.util.function.ToLongFunction;
 
@@ -26,6 +27,14 @@ sealed interface Growth {
   /** Saved rows in another form. A node that is down must find room for it on its return. */
   record Rewrite(ToLongFunction<ShardSet> bytes, ToLongFunction<ShardSet> largestSegment)
       implements Growth {}
+
+  /** Other synonyms, which each node of the collection keeps whole. */
+  record Synonyms(List<List<String>> groups) implements Growth {
+    @Override
+    public ToLongFunction<ShardSet> largestSegment() {
+      return _ -> 0;
+    }
+  }
 
   /**
    * A publish or rollback, which takes the place of all rows. A node that is down counts too.

@@ -76,6 +76,9 @@ public final class Ledger {
 
   private final Set<ReplicaState> sizableTails = new LinkedHashSet<>();
 
+  /** Rows leave room for these. An on-demand copy has its own in its share instead. */
+  private final HeldSynonyms synonyms = new HeldSynonyms();
+
   /** What nothing may be kept in, so that any sleeper can wake. See {@link WakeRoom}. */
   private long wakeRoom;
 
@@ -107,10 +110,11 @@ public final class Ledger {
   public long line(Line line, long newSegment) {
     long largest = oversize.isEmpty() ? 0 : Collections.max(oversize.values());
     long slot = Math.max(step(), Math.max(largest, newSegment));
+    long setAside = wakeRoom + synonyms.bytes();
     return switch (line) {
-      case CAN_WAIT -> capacity() - slot - (isInDemand() ? 1 : 2) * step() - wakeRoom;
-      case ROWS -> capacity() - slot - step() - wakeRoom;
-      case TOMBSTONES -> capacity() - slot - step() / 2 - wakeRoom;
+      case CAN_WAIT -> capacity() - slot - (isInDemand() ? 1 : 2) * step() - setAside;
+      case ROWS -> capacity() - slot - step() - setAside;
+      case TOMBSTONES -> capacity() - slot - step() / 2 - setAside;
       case DELETES -> capacity() - slot;
       case USUAL_SLOT -> capacity() - step();
       case BUDGET -> capacity();
@@ -519,6 +523,11 @@ public final class Ledger {
   void close(ReplicaState replica) {
     book(replica, Share.NONE, 0);
     onDemand.remove(replica);
+    synonyms.release(replica);
+  }
+
+  HeldSynonyms synonyms() {
+    return synonyms;
   }
 
   private void count(ReplicaState replica, int sign) {

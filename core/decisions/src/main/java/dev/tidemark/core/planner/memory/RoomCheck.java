@@ -70,6 +70,10 @@ record RoomCheck(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
         long bytes = rewrite.bytes().applyAsLong(shards);
         yield new OnNode(ledger, shards, bytes, missing(ledger, bytes, Intake.ROWS, largest));
       }
+      case Growth.Synonyms synonyms -> {
+        long bytes = ledger.synonyms().growth(replica, synonyms.groups());
+        yield new OnNode(ledger, shards, bytes, missing(ledger, bytes, Intake.ROWS, largest));
+      }
       case Growth.Edition edition -> {
         long own = footprint.saved(shards) + replica.share().patchRoom();
         long stays = edition.after().applyAsLong(shards) - own - Footprint.patched(replica);
@@ -119,6 +123,8 @@ record RoomCheck(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
     return switch (growth) {
       case Growth.Write write -> before.plus(write.bytes(), largest);
       case Growth.Rewrite rewrite -> before.plus(rewrite.bytes(), largest);
+      case Growth.Synonyms synonyms ->
+          before.plus(_ -> HeldSynonyms.weigh(synonyms.groups()) - footprint.ownSynonyms(), 0);
       case Growth.Edition edition -> new Need(before.spec(), edition.after(), largest);
     };
   }

@@ -320,6 +320,20 @@ public final class WriteAdmission {
   }
 
   /**
+   * Checks that the collection can be served with other synonyms.
+   *
+   * @throws TidemarkException with NO_ROOM otherwise
+   */
+  public void admitSynonyms(List<List<String>> groups) {
+    if (tryAdmit(new Growth.Synonyms(groups)) != null) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          "the nodes lack room for these synonyms, which take %d bytes; shorten them, add a node, or give the nodes a larger memory budget"
+              .formatted(HeldSynonyms.weigh(groups)));
+    }
+  }
+
+  /**
    * A switch was refused, since its draft lacks room beside this collection. A draft has no moves
    * of its own, so the collection's shards move as if they had its bytes too ({@code DraftsTest}).
    */
