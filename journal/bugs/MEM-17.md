@@ -22,4 +22,4 @@
 
 **Cost.** A row with a revision takes up to 8 bytes more, and 4 once its collection has had 65,536 changes. Rows of 15 bytes so lose a third of their capacity. A revision is dated when its row is compacted, which may be later.
 
-**Still open.** Segments that 0.4.0 wrote have no such room, and grow when their first row is deleted. If the rows are so small that this outweighs what 2% of deletes free, a node that 0.4.0 filled needs more memory. `RewriteSizeTest.norOfThoseThatWereStoredWithoutRoom` is expected to fail. It could pass only with a layout that stores revisions apart from the rows.
+**Segments of 0.4.0.** Those have no such room, and grew when their first row was deleted. From feature level 2 on, their rewrites use [format 7](WAKE-4.md), which lists a deleted row's new numbers apart from the others'. `RewriteSizeTest.norOfThoseThatWereStoredWithoutRoom` was expected to fail, and passes at that level. No node that 0.4.0 had filled was tried.

@@ -1,25 +1,34 @@
-# WAKE-4: Deletes with revisions grow a full sleeper until it cannot wake
+# WAKE-4: Deletes with revisions grow a full collection
 
 **Found by** a model that tested on-demand collections.
 
 **How it showed.** A sleeper of 111,000 rows of 64 bytes filled a node of 8 MiB. Its owner deleted rows that existed, each with a revision, and it could then not wake. A full `memory` collection refused such deletes.
 
-**Cause.** One revision gave every row of its segment a place for one. The compactions of a delete and of its row also both kept it. A sleeper took these deletes unweighed, and once it could not wake, every rewrite that grew it too.
+**Causes.** A sleeper took these deletes unweighed. And they took more room than they freed, for four reasons.
 
-**Fix.** Such deletes get `no_room` if they would cost a sleeper its last copy, and that starts the compaction of the least waste. A row's compaction leaves the revision to the delete's. From feature level 2 on, rewrites use format 7, which stores only the marks of rows that have one.
-
-**Cost.** A row's mark in format 7 is found by a binary search, which was not timed.
-
-**Tests.** `WakeRoomTest` and `RewriteSizeTest`.
-
-**What is still open.** The collection always answers now, but it took only 10,000 of the 16,000 deletes, and a `memory` one 2,000. A revision is as large as such a row, and each further segment of revisions has its overhead. `WakeRoomTest` has the expected failure. These were tried, once each:
-
-| design | deletes taken |
+| cause | fix |
 | --- | --- |
-| The refusal and format 7 | 2,000 |
-| With the compaction of the least waste (the base of the next three) | 7,000 |
-| A row's compaction takes the revision over from the other segment | 4,000, since it then stayed in both |
-| A delete's compaction leaves the revision to the row's | 4,000, and the same compaction was repeated without end |
-| A row's compaction leaves it to the delete's (kept) | 10,000 |
+| One revision gave every row of its segment a place for one. | Format 7 lists the marks of just the rows that have one. |
+| The compactions of a delete and of its row both kept the revision. | The row's leaves it to the delete's. |
+| A segment of nothing but deletes kept 17 bytes for each one's numbers, so a deleted row took 69. | It uses format 7 too, which stores distances from a base and lists the few numbers that are far from it. That row now takes 50. |
+| A seal stores no seal numbers. Its first rewrite gave every row one, which took what 2% of deletes had freed. Plain deletes paid that too. | A rewrite that drops small rows uses format 7 where it would widen those numbers. |
 
-What is left to try is to let a sleeper wake into the deletes' 2%, by as much as its own deletes take.
+A sleeper's deletes with revisions get `no_room` while they would cost it its last copy, which starts the compaction of the least waste.
+
+| design | deletes taken by the sleeper | by a `memory` collection |
+| --- | --- | --- |
+| The refusal and listed marks | 2,000 | |
+| With the compaction of the least waste (the base of the next three) | 7,000 | |
+| A row's compaction takes the revision over from the other segment | 4,000 | |
+| A delete's compaction leaves the revision to the row's | 4,000, with endless compactions | |
+| A row's compaction leaves it to the delete's (kept) | 10,000 | 2,000 |
+| With the third fix | all 111,000 | 2,000 |
+| With the fourth | | all 115,500 |
+
+We had guessed that the ledger lacked a margin, and meant to let a sleeper wake into the deletes' 2%. That would only have doubled the count. Charging every row for a revision in advance would cost small rows a quarter of their capacity.
+
+**Cost.** Format 7 needs feature level 2, and a pipeline that reads such segments needs this release's library. Its marks and outlying numbers are found by binary searches, which were not timed.
+
+**Tests.** `RewriteSizeTest`, `OffsetsTest` and `WakeRoomTest`.
+
+**What is still open.** A revision is information that its row did not have, of up to 8 bytes. A row with less than that beside its id still grows by such a delete, until the revision expires. `RewriteSizeTest.evenIfThoseHadNothingButIds` is expected to fail. What is left to try is to keep deleted rows' revisions on the nodes' disks.

@@ -1,9 +1,9 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.engine.RowMark;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SealedRow;
 import dev.tidemark.engine.SpillOutput;
@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class RowsWriter {
   private static final int PART_HEAP_PER_ROW = 16;
 
-  /** Deletes of larger rows free more than seal numbers take, before they have filled their room. */
+  /**
+   * Deletes of larger rows free more than seal numbers take, before they have filled their room.
+   */
   private static final int SMALL_ROW_BYTES = 128;
 
   private final CollectionSpec spec;
@@ -100,7 +102,8 @@ final class RowsWriter {
       CollectionSpec spec, List<SealedRow> rows, boolean mayListMarks, Scratch scratch) {
     var writer = new RowsWriter(spec, rows, true);
     boolean needsRoom = writer.roomy && !rows.stream().allMatch(SealedRow::isDelete);
-    boolean listed = mayListMarks && !needsRoom && (ListedMarks.suit(rows) || writer.wouldGrowByNumbers());
+    boolean listed =
+        mayListMarks && !needsRoom && (ListedMarks.suit(rows) || writer.wouldGrowByNumbers());
     return writer.writeParts(StoredMarks.repeatedIn(rows), listed, scratch);
   }
 

@@ -422,7 +422,14 @@ public sealed interface Call<R> {
       implements Call<Saved> {
     /** Of lines that were checked for {@code spec}. */
     public static Append of(CollectionSpec spec, Write write, List<ShardLines> lines) {
-      return new Append(spec.name(), spec.id(), spec.edition(), RowLayout.of(spec), write, lines, spec.definition().indexesDigest());
+      return new Append(
+          spec.name(),
+          spec.id(),
+          spec.edition(),
+          RowLayout.of(spec),
+          write,
+          lines,
+          spec.definition().indexesDigest());
     }
 
     /**

@@ -1,10 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.Map;
-import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.IndexSettings;
-import dev.tidemark.model.FieldType;
-import dev.tidemark.model.Field;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,8 +14,12 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
@@ -28,6 +27,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionStatus.CopyState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Each kind of record is saved only if its collection can be served afterwards. */

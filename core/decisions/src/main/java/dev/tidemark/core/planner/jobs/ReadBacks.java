@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.jobs;
 
-import java.util.stream.Stream;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -10,11 +9,12 @@ import dev.tidemark.model.StoredObject;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Has workers read back the replacements that no node will load. A load is otherwise what shows
- * that the store has an output whole, before its inputs are deleted ({@code SleepTest}). They
- * also read the draft that is to replace a sleeper which cannot wake.
+ * that the store has an output whole, before its inputs are deleted ({@code SleepTest}). They also
+ * read the draft that is to replace a sleeper which cannot wake.
  */
 public final class ReadBacks {
   /** Stands for the change of objects that are in current. */
@@ -87,9 +87,11 @@ public final class ReadBacks {
   }
 
   List<Job> jobs(List<Job> running) {
-    return Stream.concat(wanted.stream()
-        .filter(change -> !verified.contains(change.number()))
-        .<Job>map(change -> new Job.Verify(change.number(), stored(change.objects()))), unreadOfCurrent())
+    return Stream.concat(
+            wanted.stream()
+                .filter(change -> !verified.contains(change.number()))
+                .<Job>map(change -> new Job.Verify(change.number(), stored(change.objects()))),
+            unreadOfCurrent())
         .filter(job -> !running.contains(job))
         .toList();
   }

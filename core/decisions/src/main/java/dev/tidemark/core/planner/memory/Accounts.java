@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner.memory;
 
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.planner.state.Share;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardSet;
 import java.util.Collection;
 import java.util.List;
@@ -71,7 +71,10 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       long steady =
           footprint.steady(active, ahead, replacements) + (active.isEmpty() ? 0 : patched);
       long patchRoom = kept.isEmpty() ? 0 : footprint.patchRoom(patched, kept);
-      long saved = kept.isEmpty() ? 0 : footprint.saved(kept) + patched + patchRoom + footprint.ownSynonyms();
+      long saved =
+          kept.isEmpty()
+              ? 0
+              : footprint.saved(kept) + patched + patchRoom + footprint.ownSynonyms();
       // What a replacement will free is counted on only once it is in next.
       long growth = 0;
       for (Waiting change : replacements) {

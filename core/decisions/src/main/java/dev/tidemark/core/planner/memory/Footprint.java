@@ -421,7 +421,10 @@ public final class Footprint {
               : builtFor(draft, shards).orElseGet(() -> patchedIn(rows, shards));
         };
     return new Growth.Edition(
-        shards -> edition.chargeFor(shards) + PATCHED_COPIES * patched.applyAsLong(shards) + ownSynonyms(),
+        shards ->
+            edition.chargeFor(shards)
+                + PATCHED_COPIES * patched.applyAsLong(shards)
+                + ownSynonyms(),
         shards -> {
           var both = new HashSet<>(edition.objectsFor(shards));
           state.current().piecesOf(shards).forEach(it -> both.addAll(it.content().objects()));
@@ -524,7 +527,8 @@ public final class Footprint {
     List<Content> patches = waitingPatches();
     return new Need(
         collection.state().spec(),
-        shards -> saved(shards) + patchRoom(patches, shards) + storedPatchRoom(shards) + ownSynonyms(),
+        shards ->
+            saved(shards) + patchRoom(patches, shards) + storedPatchRoom(shards) + ownSynonyms(),
         largest);
   }
 

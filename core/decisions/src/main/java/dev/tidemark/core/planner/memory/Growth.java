@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.memory;
 
-import java.util.List;
 import dev.tidemark.model.ShardSet;
+import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**

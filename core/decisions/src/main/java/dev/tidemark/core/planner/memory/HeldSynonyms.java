@@ -1,12 +1,13 @@
 package dev.tidemark.core.planner.memory;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import dev.tidemark.model.SynonymGroups;
-import dev.tidemark.model.DefinitionParts;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.model.DefinitionParts;
+import dev.tidemark.model.SynonymGroups;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
 /** The synonyms that one node keeps for its replicas. Equal lists are one instance there. */
 final class HeldSynonyms {
   private final Map<ReplicaState, List<Object>> held = new HashMap<>();
