@@ -139,7 +139,7 @@ final class FilteredDeletes {
         add(lineFor(hit.id(), delete), lines, page.total());
       }
       search.cursor(page.cursor()).minVersion(page.version());
-    } while (page.cursor() != null);
+    } while (page.cursor() != null && page.hits().size() >= Limits.MAX_HITS);
     if (lines.size() == 0) {
       add(lineFor(ANY_ID, delete), lines, page.total());
     }
