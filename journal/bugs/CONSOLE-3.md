@@ -8,7 +8,7 @@
 | Numbers of 15 digits were cut short. | An ellipsis | The label wraps. |
 | A minute without writes was drawn as 0 ms. | Empty samples were plotted. | The line has a gap. |
 | Rows showed 20 of 3,002 without saying so. | It gave only the total. | It says so. |
-| A shard that was down gave a bare socket error. | The node passes on its last failure. | The page first says that not every shard can be searched. The API's message is unchanged. |
+| A shard that was down gave a bare socket error. | The node passes on its last failure. | The page first says that not every shard can be searched. The API's message now names the shard before that failure. |
 
 **Cost.** None.
 

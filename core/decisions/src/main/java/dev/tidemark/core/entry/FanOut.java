@@ -68,14 +68,20 @@ final class FanOut<P> {
     ShardSet rest = assign(unasked, true, nowMs).minus(expected(ShardRequest.State.OVERDUE));
     rest = assign(rest, false, nowMs);
     if (!rest.isEmpty()) {
-      throw lastFailure != null
-          ? lastFailure
-          : new TidemarkException(
-              ErrorCode.UNAVAILABLE, "shard " + rest.first() + " has no copy that is ready");
+      throw whyUnread(rest.first());
     }
     var fresh = new ArrayList<>(asks.subList(before, asks.size()));
     fresh.sort(Comparator.comparing(ask -> ask.node().equals(entry.self)));
     return fresh;
+  }
+
+  private TidemarkException whyUnread(int shard) {
+    if (lastFailure != null && lastFailure.code() != ErrorCode.UNAVAILABLE) {
+      return lastFailure;
+    }
+    String cause = lastFailure == null ? "" : ": " + lastFailure.getMessage();
+    return new TidemarkException(
+        ErrorCode.UNAVAILABLE, "shard " + shard + " has no copy that is ready" + cause, lastFailure);
   }
 
   /** Takes in a reply. A part whose shards a hedge has already brought is left out whole. */

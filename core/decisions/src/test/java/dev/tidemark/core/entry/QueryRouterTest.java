@@ -80,6 +80,7 @@ class QueryRouterTest implements QueryRouter.Io {
     ShardSet shards = ShardSet.all(2);
     List<Field> fields = List.of();
     String outcome = "waiting";
+    String reason = "";
     boolean gone;
     long cursor;
     int moreRounds;
@@ -119,6 +120,7 @@ class QueryRouterTest implements QueryRouter.Io {
 
     @Override
     public void refuse(TidemarkException why) {
+      reason = why.getMessage();
       end(why.code().code());
     }
 
@@ -452,6 +454,15 @@ class QueryRouterTest implements QueryRouter.Io {
     refuse(client.asks.remove(), ErrorCode.UNAVAILABLE);
     assertThat(client.asked()).containsExactly("n2");
     assertThat(client.finish()).isEqualTo("v1 [0, 1]");
+  }
+
+  @Test
+  void theRefusalNamesAShardThatIsDown() {
+    offer(1, List.of(copy("n2", "0-1")));
+    Client client = search(1L);
+    refuse(client.asks.remove(), ErrorCode.UNAVAILABLE);
+
+    assertThat(client.reason).isEqualTo("shard 0 has no copy that is ready: no");
   }
 
   @Test
