@@ -13,3 +13,12 @@
 **What is left** is the operator's word with `--assume-stopped`, and an old cluster that shares no running cell with the backup, which is [CELL-8](CELL-8.md).
 
 **Cost.** The other cells' coordinators, or their successors, must be up for the restore. It cannot be taken back, so going back to the old first cell takes a backup and a restore. A first cell that restarts while one cell is down is not opened by a cell that joined during that outage. Each later cell's leader confirms its office once a second. The list of cells has two more fields, in format 4.
+
+## What is left, checked
+
+A model that had not written the fix checked it against `FirstCellsPlace`, by reading, and **it stands**. With `--assume-stopped`, a cell goes untold in two cases:
+
+- It is out of reach. It and the old first cell then have the inputs of an ordinary restart, and must open. The new first cell could keep trying to tell it, but the two can come back where it cannot reach them. To refuse the restore is what happens without the flag.
+- The old first cell is silent, and may be the live one beside a trial. The commands are the same in both cases, so to tell its cells would close a live service for good whenever a rehearsal could not reach it.
+
+`BackupTest.andSoAreThoseOutOfReach` is expected to fail.

@@ -778,6 +778,21 @@ class BackupTest {
   }
 
   @Test
+  @KnownBug(
+      id = "CELL-17",
+      fails = "a cell that was out of reach",
+      limit = "cells.md#backup-and-restore")
+  void andSoAreThoseOutOfReach() throws IOException {
+    addACell();
+    take(shop);
+    Shop heir = cluster("heir");
+    Recovery.restore(heir, heir.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
+    heir.reachable.put(EAST.coordinators(), listOf(EAST));
+
+    assertThat(hasBeenTold(heir, EAST)).as("a cell that was out of reach").isTrue();
+  }
+
+  @Test
   void aTrialCopyTellsNobodyOfALiveFirstCellThatHasMovedSinceTheBackup() throws IOException {
     addACell();
     take(shop);

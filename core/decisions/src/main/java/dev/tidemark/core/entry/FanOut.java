@@ -81,7 +81,9 @@ final class FanOut<P> {
     }
     String cause = lastFailure == null ? "" : ": " + lastFailure.getMessage();
     return new TidemarkException(
-        ErrorCode.UNAVAILABLE, "shard " + shard + " has no copy that is ready" + cause, lastFailure);
+        ErrorCode.UNAVAILABLE,
+        "shard " + shard + " has no copy that is ready" + cause,
+        lastFailure);
   }
 
   /** Takes in a reply. A part whose shards a hedge has already brought is left out whole. */
