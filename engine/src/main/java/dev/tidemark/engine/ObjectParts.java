@@ -2,16 +2,22 @@ package dev.tidemark.engine;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** An object of which only what is asked for need be fetched. Any thread may ask. */
-public record ObjectParts(int length, Reader reader) {
+/**
+ * An object of which only what is asked for need be fetched. Any thread may ask.
+ *
+ * @param mostRowBytes a bound on the length of its rows, or 0 until a reader has found one. That
+ *     takes nearly all its parts, so one job leaves it here for the next.
+ */
+public record ObjectParts(int length, Reader reader, AtomicLong mostRowBytes) {
   /** Gives verified bytes from index 0 of a buffer, or throws an {@link UncheckedIOException}. */
   public interface Reader {
     ByteBuffer read(int from, int length);
   }
 
   public static ObjectParts of(ByteBuffer whole) {
-    return new ObjectParts(whole.remaining(), whole.slice()::slice);
+    return new ObjectParts(whole.remaining(), whole.slice()::slice, new AtomicLong());
   }
 
   /** The bytes from one place to another, or to the object's end if that comes first. */

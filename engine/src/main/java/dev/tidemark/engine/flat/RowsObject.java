@@ -156,6 +156,11 @@ final class RowsObject implements RowTable {
         header.fields(), Math.min(MOST_KEPT_READERS, bytes.limit() / BYTES_PER_KEPT_READER));
   }
 
+  /** Null if all of the object is at hand. */
+  @Nullable RowsParts parts() {
+    return parts;
+  }
+
   /** Null for format 2. */
   @Nullable StoredRows stored() {
     return stored;

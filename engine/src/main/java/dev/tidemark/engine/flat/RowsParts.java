@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * The parts of a rows object that a job has asked for so far. Each has a buffer of its own, so no
@@ -30,6 +31,11 @@ final class RowsParts {
   /** A buffer that has, from {@link #MARGIN} on, the part that starts at a place of the object. */
   ByteBuffer startingAt(int start) {
     return byStart.computeIfAbsent(start, this::fetch);
+  }
+
+  /** See {@link ObjectParts#mostRowBytes}. */
+  long mostRowBytes(LongSupplier find) {
+    return object.mostRowBytes().updateAndGet(known -> known == 0 ? find.getAsLong() : known);
   }
 
   private ByteBuffer fetch(int start) {

@@ -86,10 +86,15 @@ final class StoredRows {
   private long boundOfAllRows() {
     long most = mostRawBytes;
     if (most == 0) {
-      most = 1 + IntStream.range(0, header.fields()).mapToLong(this::boundOfField).sum();
+      RowsParts parts = rows.parts();
+      most = parts == null ? sumOfFieldBounds() : parts.mostRowBytes(this::sumOfFieldBounds);
       mostRawBytes = most;
     }
     return most;
+  }
+
+  private long sumOfFieldBounds() {
+    return 1 + IntStream.range(0, header.fields()).mapToLong(this::boundOfField).sum();
   }
 
   private long boundOfField(int place) {

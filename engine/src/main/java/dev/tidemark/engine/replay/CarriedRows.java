@@ -83,7 +83,7 @@ public final class CarriedRows {
     ShardSet shards = RowMerge.shardsOf(seals);
     List<PieceRows> lines = collection.open(seals, shards);
     boolean revisions = earlier.stream().anyMatch(piece -> piece.content().mayHaveRevisions());
-    List<PieceRows> rows = collection.open(earlier, shardsThatDepend(seals, revisions));
+    List<PieceRows> rows = collection.openInParts(earlier, shardsThatDepend(seals, revisions));
     RowConverter converter = converter(parser.spec(), outputs);
     walk(shards, lines, rows, walk -> outcome(walk, after, revisions), converter);
     converter.finish();
@@ -155,7 +155,7 @@ public final class CarriedRows {
       throws IOException {
     ShardSet shards = parser.spec().allShards();
     List<PieceRows> lines = collection.open(seals, shards);
-    List<PieceRows> rows = collection.open(earlier, shards);
+    List<PieceRows> rows = collection.openInParts(earlier, shards);
     var replay =
         new Replay(
             filtersIn(lines, filters),
@@ -165,7 +165,7 @@ public final class CarriedRows {
     RowConverter stored = converter(parser.spec(), outputs);
     RowConverter played = converter(draftRules.spec(), outputs);
     ShardSet ownShards = RowMerge.shardsOf(draftRows);
-    List<PieceRows> own = draft.open(draftRows, ownShards);
+    List<PieceRows> own = draft.openInParts(draftRows, ownShards);
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
       var walk = new IdWalk(shard, PieceRows.having(shard, lines), PieceRows.having(shard, rows));
       while (walk.next()) {

@@ -21,11 +21,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +42,9 @@ final class Fetcher {
   private static final long HEAP_BYTES_IN_ALL =
       Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
+  /** Objects that come in parts have 4 MiB or more, and each bound takes about 200 bytes. */
+  private static final int MAX_ROW_BOUNDS = 16_384;
+
   /** Work on fetched objects, whose bytes it must not keep. */
   interface Use<T> {
     T apply(ObjectSource source) throws IOException;
@@ -50,6 +55,9 @@ final class Fetcher {
   private final Threads threads;
   private final RecentObjects recent;
   private final long keptMs;
+
+  /** Each {@link ObjectParts#mostRowBytes} that a job has found, the last used last. */
+  private final SequencedMap<StoredObject, Long> rowBounds = new LinkedHashMap<>();
 
   /** {@code keptMs} is how long a file stays in the cache after the last build that named it. */
   Fetcher(
@@ -74,8 +82,24 @@ final class Fetcher {
    */
   <T> T with(List<StoredObject> objects, List<StoredObject> shared, Use<T> use) throws IOException {
     try (var source = new Cached(Set.copyOf(shared))) {
-      return source.passTo(objects, use);
+      T result = source.passTo(objects, use);
+      source.bounds.forEach((object, bound) -> keepRowBound(object, bound.get()));
+      return result;
     }
+  }
+
+  /** Only for a bound whose files were still good when its job ended. */
+  private synchronized void keepRowBound(StoredObject object, long bound) {
+    if (bound > 0) {
+      rowBounds.putLast(object, bound);
+    }
+    if (rowBounds.size() > MAX_ROW_BOUNDS) {
+      rowBounds.pollFirstEntry();
+    }
+  }
+
+  private synchronized AtomicLong rowBoundOf(StoredObject object) {
+    return new AtomicLong(rowBounds.getOrDefault(object, 0L));
   }
 
   /**
@@ -179,7 +203,10 @@ final class Fetcher {
 
   /** Its files stay for a while after it, for the jobs that follow and for its own next attempt. */
   private final class Cached extends Inputs {
-    private final Set<StoredObject> shared;
+    /** The objects that stay on the disk, and the parts of them that have been asked for. */
+    private final Set<StoredObject> shared = ConcurrentHashMap.newKeySet();
+
+    private final Map<StoredObject, AtomicLong> bounds = new ConcurrentHashMap<>();
     private final Map<StoredObject, Hold> holds = new HashMap<>();
     private boolean closed;
 
@@ -187,7 +214,7 @@ final class Fetcher {
     private final Set<StoredObject> checked = ConcurrentHashMap.newKeySet();
 
     Cached(Set<StoredObject> shared) {
-      this.shared = shared;
+      this.shared.addAll(shared);
 
       shared.forEach(object -> holds.put(object, cache.hold(object)));
     }
@@ -233,27 +260,27 @@ final class Fetcher {
 
     private boolean comesInParts(StoredObject object) {
       return BlockChecksums.suit(object.length())
-          && !shared.contains(object)
           && atHand(object).isEmpty();
     }
 
     private ObjectParts partsOf(StoredObject object) throws IOException {
       Optional<BlockChecksums> blocks =
           comesInParts(object) && !hold(object).hasFile()
-              ? tryPart(BlockChecksums.listOf(object))
+              ? tryPart(object, BlockChecksums.listOf(object))
                   .flatMap(list -> BlockChecksums.read(object, list))
               : Optional.empty();
       return blocks.isEmpty()
           ? ObjectParts.of(readIntact(object))
           : new ObjectParts(
               Math.toIntExact(object.length()),
-              (from, length) -> readPart(object, blocks.get(), from, length));
+              (from, length) -> readPart(object, blocks.get(), from, length),
+ bounds.computeIfAbsent(object, Fetcher.this::rowBoundOf));
     }
 
     private ByteBuffer readPart(StoredObject object, BlockChecksums blocks, int from, int length) {
       StoredObject part = blocks.covering(from, length);
       try {
-        Optional<ByteBuffer> bytes = tryPart(part);
+        Optional<ByteBuffer> bytes = tryPart(object, part);
         return bytes.isPresent()
             ? bytes.get().slice((int) (object.offset() + from - part.offset()), length)
             : readIntact(object).slice(from, length);
@@ -266,7 +293,10 @@ final class Fetcher {
      * Empty if the store lacks it. The whole object is then read, since only that can have been put
      * back, or be reported as lost.
      */
-    private Optional<ByteBuffer> tryPart(StoredObject part) throws IOException {
+    private Optional<ByteBuffer> tryPart(StoredObject object, StoredObject part) throws IOException {
+      if (shared.contains(object)) {
+        shared.add(part);
+      }
       try {
         return Optional.of(readIntact(part));
       } catch (LostObjectException _) {

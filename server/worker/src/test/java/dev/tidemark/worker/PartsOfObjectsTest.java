@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.protocol.Job;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -84,6 +85,23 @@ class PartsOfObjectsTest {
     damage(200_000, bytes.length - 200_000);
     assertRebuilds();
     assertThat(compact(seal(DELETE), List.of(large)).deleteCount()).isOne();
+  }
+
+  /** This worker's disk keeps nothing from one job to the next. */
+  @Test
+  void onlyTheFirstJobOfAPublishReadsTheFieldsThatNoPatchTests() throws IOException {
+    assertThat(carry(PATCH)).hasSize(1);
+    assertThat(disk).isEmptyDirectory();
+    damage(200_000, bytes.length - 200_000);
+
+    assertThat(carry(PATCH.replace("500", "700"))).hasSize(1);
+    assertThat(carry(PATCH.replace("500", "absent"))).isEmpty();
+  }
+
+  private List<Content> carry(String line) throws IOException {
+    var carry = new Job.Carry(Job.Carry.Kind.OUTCOMES, 99, large.id(), 0, List.of(large));
+    var job = new Job.Convert(RULES, RULES.spec(), seal(line), false, true, carry, true);
+    return builder.convert(job, BuildMemory.alone()).outputs();
   }
 
   @Test

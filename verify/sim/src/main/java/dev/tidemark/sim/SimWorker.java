@@ -39,7 +39,7 @@ final class SimWorker extends Peer {
   /** What a job for patches takes to fetch all the collection's rows. */
   long contextMs;
 
-  /** Whether it has no room to keep those rows between jobs. */
+  /** Whether it has no room to keep those rows between jobs, and cannot read them in parts. */
   boolean diskIsSmall;
 
   /** If positive, it cannot reach the store: it beats as usual, and fails each job after this. */

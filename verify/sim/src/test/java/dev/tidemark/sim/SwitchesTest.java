@@ -109,7 +109,7 @@ class SwitchesTest {
 
   @Test
   @KnownBug(id = "ROW-30", fails = "the publishes in five minutes")
-  void itIsPublishedIfTheWorkerCannotKeepTheRows() {
+  void itIsPublishedIfTheWorkerCannotKeepRowsThatComeOnlyWhole() {
     sim.workers.getFirst().diskIsSmall = true;
     assertThat(publishesBesidePatches(12_000)).as("the publishes in five minutes").isEqualTo(1);
   }
