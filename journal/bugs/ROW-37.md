@@ -6,4 +6,6 @@
 
 **Why no fix is possible.** That publish must leave out the collection's writes from that one on, and give the stream positions from before them. 0.4.0 moved a copy's positions without keeping the old ones, and merged converted writes with the copy's own. So neither is in what it stored, and a guess gives [ROW-31](ROW-31.md) or [ROW-32](ROW-32.md).
 
+**A second attempt.** Another model checked that argument, and let a discarding publish take back a blocked seal that has no mark. The catalog then finds no seal to drop, and no positions to go back to. Dropping every unmarked seal from that one on would drop the copy's own writes too, and keep the feed's position past them. The refusal loses nothing, and stays.
+
 **Test.** `OlderDraftsTest.aBlockedOneIsPublishedByDiscarding` is expected to fail.

@@ -14,11 +14,12 @@ With the fix, a draft of a million rows was published in 9 s beside up to five d
 | --- | --- |
 | Join the waiting seals into one job. | Not built. Other writes between them are converted at once, and would part them. |
 | **Gather them on the trail.** | Chosen. It is what the first job of a publish does already. |
-| Refuse deletes by filter until the publish is saved. | Not built. It would publish any draft, and break the promise that writers wait for at most 10 s. |
+| Refuse deletes by filter until the publish is saved. | Tried, as a hold of up to a minute. The draft whose job takes 12 s was published, and a delete waited 23.8 s. That breaks the promise that writers wait for at most 10 s. |
+| Fetch only the ids and the filter's fields. | Built with [ROW-30](ROW-30.md), and kept. It spares the store and the disk, but each row is still tested. It was not timed. |
 | Have the nodes search the draft for the filter. | Not built. Its job would then cost by the matches. But the draft's nodes would have to serve each step of the trail, and keep the deleted rows' revisions. |
 
-**Tests.** `FilterStreamTest` has five deletes a second, and jobs of 0.6 to 12 s. Without the fix none of its five drafts was published. `itIsPublishedWithoutThatPause` is expected to fail.
+**Tests.** `FilterStreamTest` has five deletes a second, and jobs of 0.6 to 12 s. Without the fix none of its five drafts was published. `itIsPublishedWithoutThatPause` is expected to fail. Trying the longer hold showed that these tests timed only the deletes that were saved, and so missed any that a publish held and then refused. They now time both.
 
 **Cost.** In a following draft, writes behind a delete by filter show up to one such job later.
 
-**What is left.** The last job must run while writers wait. One that takes over 10 s cannot, so the deletes must pause for about two such jobs.
+**What is left.** The last job must run while writers wait. One that takes over 10 s cannot, so the deletes must pause for about two such jobs. No order of jobs avoids that: a delete that is acknowledged within one job of the publish cannot have run on the draft. Only a job that costs by its matches would end it.

@@ -18,3 +18,12 @@
 **Test.** `HandOverTest.anHeirThatNobodyHearsNeverPassesTheGroupsTerm`, which fails without the fix.
 
 **What is open.** An heir that is cut off between that answer and its votes can still cause one needless election at its return. `HandOverTest.norDoesOneThatIsCutOffOnlyAsItAsksForVotes` is expected to fail.
+
+A later attempt failed requests for votes after 400 ms, ahead of Ratis's round of 500 to 800. The heir then went back to following, and all of `HandOverTest` passed. It was not kept. It holds only while a timer is under 100 ms late, and a voter that needs over 400 ms could elect nobody that way. Two more were only weighed:
+
+| cure | why not |
+| --- | --- |
+| Gather the votes before the heir raises its term. | The gate relies on a candidate having recorded the term of each vote that it got. A voter with an old disk could vote twice. |
+| Start an ordinary election by reflection, and answer its first pre-vote locally. | Ratis 3.3.0 raises that election's term under the wrong lock (RATIS-2761), here while the old leader's entries still arrive. |
+
+None would cover a leader that stays in office. In Raft, any candidate that is cut off just after it has raised its term deposes that leader at its return.

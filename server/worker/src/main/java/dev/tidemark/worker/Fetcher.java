@@ -259,8 +259,7 @@ final class Fetcher {
     }
 
     private boolean comesInParts(StoredObject object) {
-      return BlockChecksums.suit(object.length())
-          && atHand(object).isEmpty();
+      return BlockChecksums.suit(object.length()) && atHand(object).isEmpty();
     }
 
     private ObjectParts partsOf(StoredObject object) throws IOException {
@@ -274,7 +273,7 @@ final class Fetcher {
           : new ObjectParts(
               Math.toIntExact(object.length()),
               (from, length) -> readPart(object, blocks.get(), from, length),
- bounds.computeIfAbsent(object, Fetcher.this::rowBoundOf));
+              bounds.computeIfAbsent(object, Fetcher.this::rowBoundOf));
     }
 
     private ByteBuffer readPart(StoredObject object, BlockChecksums blocks, int from, int length) {
@@ -293,7 +292,8 @@ final class Fetcher {
      * Empty if the store lacks it. The whole object is then read, since only that can have been put
      * back, or be reported as lost.
      */
-    private Optional<ByteBuffer> tryPart(StoredObject object, StoredObject part) throws IOException {
+    private Optional<ByteBuffer> tryPart(StoredObject object, StoredObject part)
+        throws IOException {
       if (shared.contains(object)) {
         shared.add(part);
       }

@@ -104,13 +104,14 @@ class FilterStreamTest {
     var matched = new Call.Matched(spec.id(), rig.state("shop").counters().seal());
     var write = new Call.Write(key, 0, rig.log.token(), null, matched);
     long sentAt = rig.now;
+    Runnable answered = () -> longestWaitMs = Math.max(longestWaitMs, rig.now - sentAt);
     rig.offer(
         Call.Submit.of(spec, List.of(write), rig.patches("shop", 1), false),
         reply -> {
           saved.add(reply.change());
-          longestWaitMs = Math.max(longestWaitMs, rig.now - sentAt);
+          answered.run();
         },
-        _ -> {});
+        _ -> answered.run());
   }
 
   private void finishAfter(long readingMs, ToPeer.Work work) {
