@@ -13,6 +13,7 @@ import type {
   SearchResponse,
   Write,
 } from "./types.js";
+import { ANY_ROW, WriteOrder } from "./write-order.js";
 
 const DEFAULT_SEARCH_TIMEOUT_MS = 5000;
 
@@ -30,6 +31,7 @@ export class Tidemark {
   readonly #transport: Transport;
   readonly #hedgeAfterMs: number;
   readonly #keys = new KeySequence();
+  readonly #orders = new Map<string, WriteOrder>();
   readonly #seen = new Map<string, SeenVersion>();
   readonly #writeTokens = new Map<string, { value: string; at: number }>();
 
@@ -110,7 +112,9 @@ export class Tidemark {
     rows: Write<Row>[],
     idempotencyKey?: string,
   ): Promise<number> {
-    return (await this.#save(collection, "rows", rows.map(json).join("\n"), idempotencyKey)).change;
+    return (
+      await this.#save(collection, "rows", idsOf(rows), rows.map(json).join("\n"), idempotencyKey)
+    ).change;
   }
 
   /** Saves rows with their position in a stream, unless the collection is at or past that. */
@@ -121,7 +125,7 @@ export class Tidemark {
   ): Promise<Schemas["Saved"]> {
     if (!/^[\w.:/-]+$/.test(at.source)) throw badRequest("that is not a valid name for a source");
     const after = at.after === undefined ? "" : `; after=${at.after}`;
-    return this.#save(collection, "rows", rows.map(json).join("\n"), undefined, {
+    return this.#save(collection, "rows", idsOf(rows), rows.map(json).join("\n"), undefined, {
       "tidemark-source": `${at.source}=${at.position}${after}`,
     });
   }
@@ -132,7 +136,8 @@ export class Tidemark {
     filter: Schemas["Filter"][],
     idempotencyKey?: string,
   ): Promise<number> {
-    return (await this.#save(collection, "delete", json({ filter }), idempotencyKey)).change;
+    return (await this.#save(collection, "delete", ANY_ROW, json({ filter }), idempotencyKey))
+      .change;
   }
 
   /**
@@ -144,7 +149,7 @@ export class Tidemark {
     request: Schemas["ChangeRequest"],
     idempotencyKey?: string,
   ): Promise<number> {
-    return (await this.#save(collection, "changes", json(request), idempotencyKey)).change;
+    return (await this.#save(collection, "changes", ANY_ROW, json(request), idempotencyKey)).change;
   }
 
   /** A version's segments. The version `saved` also has those that wait to be served. */
@@ -156,16 +161,36 @@ export class Tidemark {
     return (await this.#call<Schemas["Version"]>("GET", path)).pieces;
   }
 
-  async #save(
+  /** A collection shares it with its drafts, whose rows a publish makes its own. */
+  #orderOf(collection: string): WriteOrder {
+    const owner = collection.replace(/\/.*/, "");
+    const order = this.#orders.get(owner) ?? new WriteOrder(this.#transport.timeoutMs);
+    this.#orders.set(owner, order);
+    return order;
+  }
+
+  #save(
     collection: string,
     call: string,
+    ids: string[],
     body: string,
     idempotencyKey: string | undefined,
     headers: Record<string, string> = {},
   ): Promise<Schemas["Saved"]> {
-    if (idempotencyKey === undefined) {
-      return this.#keys.withKey((key) => this.#save(collection, call, body, key, headers));
-    }
+    return this.#orderOf(collection).enqueue(ids, (timeoutMs) => {
+      const save = (key: string) => this.#saveNow(collection, call, body, key, headers, timeoutMs);
+      return idempotencyKey === undefined ? this.#keys.withKey(save) : save(idempotencyKey);
+    });
+  }
+
+  async #saveNow(
+    collection: string,
+    call: string,
+    body: string,
+    idempotencyKey: string,
+    headers: Record<string, string>,
+    timeoutMs: number,
+  ): Promise<Schemas["Saved"]> {
     if (!/^[ -~]{1,128}$/.test(idempotencyKey)) {
       throw badRequest("the idempotency key must be 1 to 128 printable ASCII characters");
     }
@@ -181,6 +206,7 @@ export class Tidemark {
         headers: { ...headers, "idempotency-key": idempotencyKey },
         // A large batch takes seconds to build, and a hedge would build it twice.
         patienceMs: 1000 + body.length / 1000,
+        timeoutMs,
         token,
       })
       .catch((error: unknown) => {
@@ -202,7 +228,9 @@ export class Tidemark {
   }
 
   drop(collection: string): Promise<CollectionStatus> {
-    return this.#redefine(collection, "DELETE");
+    return this.#orderOf(collection).enqueue(ANY_ROW, (timeoutMs) =>
+      this.#redefine(collection, "DELETE", undefined, timeoutMs),
+    );
   }
 
   async status(collection: string): Promise<CollectionStatus> {
@@ -303,7 +331,11 @@ export class Tidemark {
     draft: string,
     conditions: Schemas["PublishRequest"] = {},
   ): Promise<Schemas["Published"]> {
-    return this.#call("POST", pathOf(collection, "drafts", draft, "publish"), conditions);
+    const path = pathOf(collection, "drafts", draft, "publish");
+    // Later writes need not wait, since a publish carries them over.
+    return this.#orderOf(collection).after(ANY_ROW, (timeoutMs) =>
+      this.#call("POST", path, conditions, timeoutMs),
+    );
   }
 
   /** Keeps the collection's saved rows in the store, in place of any checkpoint of that name. */
@@ -322,7 +354,10 @@ export class Tidemark {
   /** Serves a checkpoint's rows again as a new version, and returns the change's number. */
   async rollback(collection: string, checkpoint: string): Promise<number> {
     const path = pathOf(collection, "rollback");
-    return (await this.#call<Schemas["Saved"]>("POST", path, { checkpoint })).change;
+    const saved = await this.#orderOf(collection).enqueue(ANY_ROW, (timeoutMs) =>
+      this.#call<Schemas["Saved"]>("POST", path, { checkpoint }, timeoutMs),
+    );
+    return saved.change;
   }
 
   /** The collections whose names begin with `prefix`, from every page. */
@@ -374,14 +409,15 @@ export class Tidemark {
     collection: string,
     method: Call["method"],
     body?: object,
+    timeoutMs?: number,
   ): Promise<CollectionStatus> {
-    const status = await this.#call<CollectionStatus>(method, pathOf(collection), body);
+    const status = await this.#call<CollectionStatus>(method, pathOf(collection), body, timeoutMs);
     this.#seenOf(collection).redefined();
     return status;
   }
 
-  #call<T>(method: Call["method"], path: string, body?: object): Promise<T> {
-    const call = { method, path, body: body && json(body) };
+  #call<T>(method: Call["method"], path: string, body?: object, timeoutMs?: number): Promise<T> {
+    const call = { method, path, body: body && json(body), timeoutMs };
     if (method === "GET") return this.#transport.send(call);
     // The first attempt only fetches the token that the others bear.
     const headers = { "idempotency-key": crypto.randomUUID() };
@@ -400,6 +436,10 @@ function pathOf(collection: string, ...rest: string[]): string {
       throw badRequest(`${JSON.stringify(name)} is not a valid name`);
   }
   return `/v1/collections/${names.map(encodeURIComponent).join("/")}`;
+}
+
+function idsOf(rows: { id: string }[]): string[] {
+  return rows.map((row) => row?.id);
 }
 
 function json(value: unknown): string {

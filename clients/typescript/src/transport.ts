@@ -112,7 +112,7 @@ const COLLECTION = /^\/v1\/collections\/[^/]+/;
 export class Transport {
   readonly #urls: string[];
   readonly #headers: Record<string, string> = { "content-type": "application/json" };
-  readonly #timeoutMs: number;
+  readonly timeoutMs: number;
   readonly #avoidedUntil = new Map<string, number>();
   /** By a collection's path, the keys of calls that were given up and have yet to be fenced. */
   readonly #givenUp = new Map<string, { key: string }[]>();
@@ -124,13 +124,13 @@ export class Transport {
     if (urls.length === 0) throw new TypeError("give at least one URL");
     this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
     this.#belonging = new Belonging(new Set(this.#urls).size);
-    this.#timeoutMs = timeoutMs;
+    this.timeoutMs = timeoutMs;
     if (token !== undefined) this.#headers.authorization = `Bearer ${token.trim()}`;
   }
 
   /** An attempt that was given up could undo a later call, so that is sent only after its fence. */
   async send<T>(call: Call): Promise<T> {
-    const deadline = performance.now() + (call.timeoutMs ?? this.#timeoutMs);
+    const deadline = performance.now() + (call.timeoutMs ?? this.timeoutMs);
     const collection = COLLECTION.exec(call.path)?.[0];
     const key = call.headers?.["idempotency-key"];
     if (collection === undefined || key === undefined) return this.#attempts(call, deadline);
@@ -145,7 +145,7 @@ export class Transport {
       const { retryable, code } = error as TidemarkError;
       if (call.token?.inDoubt && (retryable || code === "internal")) {
         this.#givenUp.set(collection, [...(this.#givenUp.get(collection) ?? []), { key }]);
-        const soon = performance.now() + Math.min(FENCE_AT_ONCE_MS, this.#timeoutMs);
+        const soon = performance.now() + Math.min(FENCE_AT_ONCE_MS, this.timeoutMs);
         await this.#fence(collection, soon).catch(() => undefined);
       }
       throw error;

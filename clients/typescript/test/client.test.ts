@@ -71,8 +71,8 @@ test("writes are numbered, name the first that is open, and change writer at a f
   const saved = reply(200, { change: 1 });
   const node = await scripted(t, saved, saved, refuse(410, "forgotten"), saved);
   const client = new Tidemark({ urls: [node.url] });
-  const write = () => client.write("a", [{ id: "x" }]);
-  await Promise.all([write(), write()]);
+  const write = (id = "x") => client.write("a", [{ id }]);
+  await Promise.all([write(), write("y")]);
   await assert.rejects(write(), { code: "forgotten" });
   await write();
   const keys = node.requests.map((each) => String(each.headers["idempotency-key"]).split(":"));
@@ -132,7 +132,7 @@ test("refused writes do not multiply, and all get through afterwards", async (t)
     (full ? backlog : reply(200, { change: 2 }))(response),
   );
   const client = new Tidemark({ urls: [node.url] });
-  const writes = Array.from({ length: 100 }, () => client.write("a", [{ id: "x" }]));
+  const writes = Array.from({ length: 100 }, (_, n) => client.write("a", [{ id: `x${n}` }]));
   await new Promise((resolve) => setTimeout(resolve, 1200));
   assert.ok(node.requests.length < 130);
   full = false;
@@ -295,3 +295,32 @@ test("a redirect is an error, since following it can turn a change into a read",
     });
   }
 });
+
+const laterChanges: Record<string, (client: Tidemark) => Promise<unknown>> = {
+  "a write of its row": (client) => client.write("a", [{ id: "x" }]),
+  "a write of that row in a draft": (client) => client.write("a/nightly", [{ id: "x" }]),
+  "a delete by filter": (client) => client.deleteWhere("a", [{ field: "n", eq: 1 }]),
+  "a rollback": (client) => client.rollback("a", "monday"),
+  "a publish": (client) => client.publish("a", "nightly"),
+  "a drop": (client) => client.drop("a"),
+};
+
+for (const [name, change] of Object.entries(laterChanges)) {
+  test(`a write that nobody waits for any more comes before ${name}`, async (t) => {
+    const saved = new Set<string>();
+    let refusals = Infinity;
+    const node = await scripted(t, (response) => {
+      const key = String(response.req.headers["idempotency-key"]);
+      if (key === "old" && refusals-- > 0) return refuse(503, "unavailable")(response);
+      saved.add(key === "old" || key === "other" ? key : "new");
+      reply(200, { change: 1 })(response);
+    });
+    const client = new Tidemark({ urls: [node.url] });
+    const old = client.write("a", [{ id: "w" }, { id: "x" }], "old");
+    await client.write("a", [{ id: "y" }], "other");
+
+    refusals = 4;
+    await Promise.all([change(client), old]);
+    assert.deepEqual([...saved], ["other", "old", "new"]);
+  });
+}
