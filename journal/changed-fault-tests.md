@@ -843,3 +843,7 @@ Models that tested those fixes, and had not written them, read these changes.
 `CoordinatorGroupTest.aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost` now also takes the archive's index away, since the group would otherwise [get those writes back](catching-up-from-the-archive.md). `LostDisksTest` waits for the archive before it kills every process. The first has the same checks and the second has more. Nobody else has read either change.
 
 Nor has anyone else read this one. Seed 730 of `simulate --tails` gave a wrong answer, since the simulated engine dropped a delete from a cut where the real one keeps it for a draft. It now follows `BuildRules.keepsDeletes` as the real one does. The checks are the same, and seeds 730 to 1,729 pass.
+
+## The model's break
+
+Seed 5 of `ModelTest`'s run through a break failed. The end of an earlier fault had restarted the coordinators before the harness replaced their catalog, so a planner of the lost history ran on. The harness now stops them again at that moment. Its faults, seeds and checks are the same.

@@ -8,4 +8,6 @@
 
 **Fix.** Every cell's name also has the first cell's number.
 
+**A regression.** A model that tested this fix found that a restored first cell took calls for the cluster that it replaced, whose number was still in its list. Only later cells now take that number from the list. `aRestoredFirstCellDoesNotGoByTheNumberInItsBackupsList` failed before that.
+
 **Test.** `ClusterNameTest.aNameOutlastsTheComingAndGoingOfCells`, which failed before.

@@ -217,6 +217,8 @@ public final class ModelRun {
       sim.clock.after(dice.spread(1, 20_000), node::resume);
     }
     sim.clock.run(dice.spread(100, 5_000));
+    // The end of an earlier fault may have started them again, on the catalog that is to be lost.
+    sim.coordinators.stream().filter(SimProcess::up).forEach(SimProcess::crash);
 
     sim.restored = true;
     long nowMs = STARTED_AT_UNIX_MS + sim.clock.nowMs();

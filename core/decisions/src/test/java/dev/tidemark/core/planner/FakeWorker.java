@@ -91,6 +91,18 @@ final class FakeWorker {
     }
   }
 
+  /** Ends these jobs as a row does that does not fit its field. */
+  void failForGood(Class<? extends Job> kind) {
+    for (ToPeer.Work work : List.copyOf(running)) {
+      if (kind.isInstance(work.job())) {
+        running.remove(work);
+        rig.planner.receive(
+            id, new FromPeer.JobEnded(work.term(), work.id(), "a misfit", null, true, null));
+        rig.settle();
+      }
+    }
+  }
+
   void end(ToPeer.Work work, String failure) {
     running.remove(work);
     rig.planner.receive(id, new FromPeer.JobEnded(work.term(), work.id(), failure, null));

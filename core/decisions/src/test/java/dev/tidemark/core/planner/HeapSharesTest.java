@@ -160,6 +160,7 @@ class HeapSharesTest {
       for (int write = 0; write < 18; write++) {
         append(name, 125_000);
         flush(worker, 5_000);
+        worker.failForGood(Job.Convert.class);
       }
 
       CollectionState draft = rig.state(name + "/next");
@@ -167,9 +168,17 @@ class HeapSharesTest {
       waiting += draft.loggedBytes() - draft.sinceFork().orElseThrow().loggedBytes();
     }
 
-    // A draft with nothing waiting always takes one tail, so that others cannot crowd it out.
+    // Each takes one tail before it is known to be blocked.
     assertThat(waiting)
         .isBetween(SMALL.tailBytes() / 2, 2 * SMALL.tailBytes() + collections * 125_000L);
+
+    rig.call(new Call.Create(sleeper("shop"), 0));
+    steer(new Call.CreateDraft("shop", "shop/slow", null, true, true));
+    for (long bytes = 125_000; bytes < 2 * SMALL.tailBytes(); bytes += 125_000) {
+      append("shop", 125_000);
+      flush(worker, 5_000);
+      assertThat(rig.state("shop/slow").draft().overrun()).isEqualTo(bytes > SMALL.tailBytes());
+    }
   }
 
   @ParameterizedTest

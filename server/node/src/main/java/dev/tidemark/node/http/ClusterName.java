@@ -49,7 +49,10 @@ public record ClusterName(String header) {
         Stream.concat(Stream.of(cells.self()), cells.all().stream().map(Cells.Member::id))
             .filter(id -> !id.isFirst())
             .map(CellId::origin);
-    return Stream.concat(origins, Stream.of(cells.firstCoordinators().group()));
+    // A restored first cell's own list may still have the number of the cluster that it replaced.
+    return cells.self().isFirst()
+        ? origins
+        : Stream.concat(origins, Stream.of(cells.firstCoordinators().group()));
   }
 
   /** With 0, it was not restored. */

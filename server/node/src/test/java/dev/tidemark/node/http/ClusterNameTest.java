@@ -93,6 +93,13 @@ class ClusterNameTest {
     }
   }
 
+  @Test
+  void aRestoredFirstCellDoesNotGoByTheNumberInItsBackupsList() {
+    own = ClusterName.of(3, cells(1, CellId.FIRST, new CellId("east", 77, 0))).restoredFrom(1);
+
+    assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(421);
+  }
+
   private static Cells cells(long first, CellId self, CellId later) {
     return new Cells(
         self,

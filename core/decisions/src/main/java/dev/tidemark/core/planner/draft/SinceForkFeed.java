@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -122,9 +123,11 @@ public final class SinceForkFeed {
     List<TailEntry> unnoted = carryOver.collectionOf(draft).tail().all().after(sinceFork.through());
     long more = TailEntries.of(unnoted).heapBytes();
     long began = start.hasCut() ? start.pieces().getLast().content().loggedBytes() : 0;
-    boolean pilesUp = draftOf(draft).follows() && draft.jobs().conversions().oldest().isPresent();
+    Conversions conversions = draft.jobs().conversions();
+    boolean pilesUp = draftOf(draft).follows() && conversions.oldest().isPresent();
     return began + sinceFork.loggedBytes() + more <= MAX_LINES_BYTES
-        && (!pilesUp || planner.heap().hasRoomToFollow(draft.state(), more));
+        && (!pilesUp
+            || planner.heap().hasRoomToFollow(draft.state(), more, conversions.failsForGood()));
   }
 
   boolean lags(CollectionRuntime draft) {

@@ -130,13 +130,14 @@ public final class CatalogHeap {
   }
 
   /**
-   * Whether a draft may take so many more bytes of its collection's lines. The room is twice that
-   * of the tails, so that their shares hold all that has waited there through a worker's outage.
+   * Whether a draft may take so many more bytes of its collection's lines. Blocked drafts share one
+   * room, and keep their part until they are discarded. So they do not count against one whose
+   * workers are merely behind.
    */
-  public boolean hasRoomToFollow(CollectionState draft, long bytes) {
+  public boolean hasRoomToFollow(CollectionState draft, long bytes, boolean blocked) {
     bookChanged();
     long own = accounts.getOrDefault(draft.spec().name(), Account.NONE).followed();
-    return Shares.allows(own + bytes, followed + bytes, 2 * settings.tailBytes());
+    return Shares.allows(own + bytes, (blocked ? followed : own) + bytes, 2 * settings.tailBytes());
   }
 
   private boolean fitsTail(
