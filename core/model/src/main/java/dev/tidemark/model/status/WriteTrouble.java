@@ -24,7 +24,7 @@ public record WriteTrouble(String collection, Problem.Kind kind, long writes, St
     return switch (kind) {
       case WRITES_UNANSWERED ->
           problem(
-              "had no answer for %d s, or before their client stopped waiting: %d, as at node %s"
+              "have had no answer for %d s, or for as long as their client waited: %d, as at node %s"
                   .formatted(UNANSWERED_SECONDS, writes, node),
               "nothing if they are large; otherwise check the workers, their links and the store");
       case BACKLOG ->
