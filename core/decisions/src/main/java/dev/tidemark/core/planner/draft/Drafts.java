@@ -350,7 +350,7 @@ public final class Drafts {
     long given = Objects.requireNonNull(state.draft()).lastOwn();
     return state.opening() == null
         && state.current().through() >= given
-        && (draft.replicas().isAsleep() && !state.spec().opaque()
+        && ((draft.replicas().isAsleep() && !state.spec().opaque())
             ? draft.jobs().readBacks().hasReadThrough(given)
             : draft.replicas().isCoveredBy(draft.replicas().inSync()));
   }
