@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Field;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +60,16 @@ class TailRoomTest {
         .singleElement()
         .extracting(Job.Flush::merge)
         .isNull();
+  }
+
+  @Test
+  void aNewFieldChangesATailsChargeAtOnce() {
+    rig.call(append(rig.state("shop").spec(), new ShardLines(0, new byte[100], 2, 0, 0, 0)));
+    long before = rig.status("shop").bytes();
+
+    rig.call(new Call.AddField("shop", Field.of("price", FieldType.LONG), null));
+
+    assertThat(rig.status("shop").bytes()).isGreaterThan(before);
   }
 
   /** Fake nodes hold no tails, so the entry is put in service in the log, for the next planner. */

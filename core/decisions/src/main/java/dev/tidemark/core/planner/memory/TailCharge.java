@@ -212,7 +212,7 @@ public final class TailCharge {
 
   @SuppressWarnings("ReferenceEquality") // Comparing two tails would read all their entries.
   private void follow(Tail tail) {
-    if (tail == counted) {
+    if (tail == counted && fields == spec().fields().size()) {
       return;
     }
     int known = counted.entries().size();
