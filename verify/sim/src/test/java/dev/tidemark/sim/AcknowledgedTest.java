@@ -24,10 +24,20 @@ class AcknowledgedTest extends Script {
   private static final List<String> ALL = List.of(SHOP, "a", "b");
 
   private int ids;
+  private boolean patches;
 
   /** The property {@code sim.seeds} asks for more. */
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("sim.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoBesidePatches(long seed) {
+    patches = true;
+    allThatWasAcknowledgedCanLoadOrWake(seed);
+
+    assertThat(sim.tally.patches).isPositive();
   }
 
   @ParameterizedTest
@@ -44,6 +54,9 @@ class AcknowledgedTest extends Script {
 
     for (int step = 0; step < 300; step++) {
       act(dice, dice.pick(ALL), dice.pick(sim.nodes));
+      if (patches && dice.chance(0.3)) {
+        patch(dice.pick(ALL), dice.between(0, ids + 1));
+      }
       run(dice.between(10, 300));
       for (String name : SLEEPERS) {
         assertThat(rowBytes(SHOP) + rowBytes(name))
@@ -70,6 +83,15 @@ class AcknowledgedTest extends Script {
     }
   }
 
+  /** Only some of these ids have rows in that collection. */
+  private void patch(String name, int first) {
+    sim.client.write(
+        name,
+        sim.client.rows(IntStream.range(first, first + 20), ROW, false).stream()
+            .map(row -> Row.written(row.id(), row.count(), Row.Kind.PATCH, row.write(), 0))
+            .toList());
+  }
+
   private void restart(SimNode node, long afterMs) {
     if (node.up()) {
       node.kill();
@@ -87,14 +109,14 @@ class AcknowledgedTest extends Script {
     return IntStream.range(ids - count, ids);
   }
 
-  /** No row is ever replaced or deleted, so no compaction can free any of this. */
+  /** What its whole rows take, all of which a copy has to load. */
   private long rowBytes(String name) {
     CollectionState state = sim.state(name);
     return Row.BYTES
         * SavedRows.of(state).pieces().stream()
             .mapToLong(
                 piece ->
-                    (long) (piece.content().rowCount() - piece.content().deleteCount())
+                    (long) (piece.content().rowCount() - piece.content().deleteCount() - piece.content().editCount())
                         * piece.shards().size()
                         / piece.content().shards().size())
             .sum();
