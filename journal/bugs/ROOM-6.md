@@ -6,6 +6,10 @@
 
 **Cause.** A whole restore replaces the catalog without asking the planner, so its copies are first weighed afterwards. A restore of one collection is weighed before.
 
-**Still open.** A check must run before the record is proposed, since older coordinators have to agree on whether it applies. It must also let through a cluster that its nodes have yet to join. A wrong refusal would stop a recovery, whereas this loses nothing.
+**Fix.** Before it changes anything, a restore from a backup or from the archive compares the budgets of the nodes that have joined with one copy of each `memory` collection and of the largest sleeper. It is refused if they fall short, with both figures. The replay does not ask, since older coordinators have to agree on it.
 
-**Test.** `UnweighedTest.oneThatDoesNotFitIsRefused` is expected to fail.
+**Cost.** A restore that is begun while too few nodes have joined must be run again.
+
+**Test.** `UnweighedTest.oneThatDoesNotFitIsRefused`, which was expected to fail. It calls the check, and no command was tried on too small a cluster.
+
+**What is left.** A wrong refusal would stop a recovery, so this is a lower bound. A cluster that no node has joined, or whose shards do not pack, is let through. It is then in the state of one whose capacity has shrunk.

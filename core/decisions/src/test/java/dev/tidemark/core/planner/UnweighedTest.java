@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.planner.memory.RestoreRoom;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,6 @@ class UnweighedTest {
   }
 
   @Test
-  @KnownBug(id = "ROOM-6", fails = "accepted and not served")
   void oneThatDoesNotFitIsRefused() {
     assertThat(restoreOntoANodeOf(30 * MB)).isEqualTo("refused");
   }
@@ -39,7 +39,7 @@ class UnweighedTest {
     var fresh = new Rig();
     fresh.addNodes(1, budget);
     long base = Restore.base(1_800_000_000_000L);
-    if (Restore.obstacle(fresh.log.image(), rig.log.image(), base).isPresent()) {
+    if (RestoreRoom.obstacle(fresh.log.image(), rig.log.image()).isPresent()) {
       return "refused";
     }
     var restored = new Rig(new Catalog(Restore.into(fresh.log.image(), rig.log.image(), base)));

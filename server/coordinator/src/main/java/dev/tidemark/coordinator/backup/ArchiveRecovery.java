@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.coordinator.archive.ArchiveReader;
 import dev.tidemark.coordinator.archive.ArchivedState;
 import dev.tidemark.core.catalog.Catalog;
@@ -177,7 +178,7 @@ public final class ArchiveRecovery {
         base <= used
             ? Optional.of(
                 "this machine's clock is behind that of the coordinator that last wrote the archive")
-            : Restore.obstacle(live, archived, base);
+            : Restore.obstacle(live, archived, base).or(() -> RestoreRoom.obstacle(live, archived));
     if (obstacle.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
     }
