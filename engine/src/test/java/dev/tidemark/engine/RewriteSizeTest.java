@@ -146,11 +146,11 @@ class RewriteSizeTest extends EditingTest {
     compactAll();
     long before = length();
 
-    write(each(n -> "'_delete':true,'_revision':" + (1_700_000_000_000L + 7 * n)));
+    write(each(n -> "'_delete':true,'_revision':" + (1_700_000_000_000L + 7L * n)));
     compactAll();
 
     assertThat(length()).isLessThan(before);
-    write(each(n -> "'_revision':" + (1_700_000_000_000L + 7 * n + (n % 2 == 0 ? 1 : -1))));
+    write(each(n -> "'_revision':" + (1_700_000_000_000L + 7L * n + (n % 2 == 0 ? 1 : -1))));
     assertThat(total()).as("after older and newer writes").isEqualTo(1_000);
   }
 
@@ -162,7 +162,7 @@ class RewriteSizeTest extends EditingTest {
     compactAll();
     long before = length();
 
-    write(each(n -> "'_delete':true,'_revision':" + (1_700_000_000_000L + 7 * n)));
+    write(each(n -> "'_delete':true,'_revision':" + (1_700_000_000_000L + 7L * n)));
     compactAll();
 
     assertThat(length()).as("deleted rows that had no values").isLessThanOrEqualTo(before);

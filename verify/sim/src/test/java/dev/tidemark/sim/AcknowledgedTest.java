@@ -116,7 +116,10 @@ class AcknowledgedTest extends Script {
         * SavedRows.of(state).pieces().stream()
             .mapToLong(
                 piece ->
-                    (long) (piece.content().rowCount() - piece.content().deleteCount() - piece.content().editCount())
+                    (long)
+                            (piece.content().rowCount()
+                                - piece.content().deleteCount()
+                                - piece.content().editCount())
                         * piece.shards().size()
                         / piece.content().shards().size())
             .sum();

@@ -1,7 +1,5 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.model.FieldType;
-import dev.tidemark.model.Field;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,8 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.planner.memory.RestoreRoom;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.known.KnownBug;

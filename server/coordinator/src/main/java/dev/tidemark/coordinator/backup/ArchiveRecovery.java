@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.coordinator.archive.ArchiveReader;
 import dev.tidemark.coordinator.archive.ArchivedState;
 import dev.tidemark.core.catalog.Catalog;
@@ -11,6 +10,7 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;

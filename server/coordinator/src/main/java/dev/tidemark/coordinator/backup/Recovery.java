@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -61,7 +61,8 @@ public final class Recovery {
     }
     CatalogImage live = catalog.image();
     Optional<String> obstacle =
-        Restore.obstacle(live, manifest.catalog(), Restore.base(unixTimeMs.getAsLong())).or(() -> RestoreRoom.obstacle(live, manifest.catalog()));
+        Restore.obstacle(live, manifest.catalog(), Restore.base(unixTimeMs.getAsLong()))
+            .or(() -> RestoreRoom.obstacle(live, manifest.catalog()));
     if (obstacle.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
     }

@@ -1,9 +1,10 @@
 package dev.tidemark.core.planner.memory;
 
-import java.util.stream.LongStream;
-import java.util.Optional;
-import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.SavedRows;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
 /**
  * Weighs a whole restore against the nodes that have joined. A wrong refusal would stop a recovery,
  * so it asks only for the least that could serve it: one copy of each collection that stays in
