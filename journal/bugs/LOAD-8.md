@@ -8,6 +8,6 @@
 
 **What we ran.** One node of 512 MiB held 64 shards in 125 segments, which came to twice its free memory. Each load was slowed to a minute, and all were compacted. That took **154 s**, in one run.
 
-A collection has at most 64 outputs outstanding, so the other 61 were built only as the first came into service. An ordered compaction therefore takes one round of loads for each 64 segments. A higher bound would only move that limit, and was not tried. No test shows it.
+A collection has at most 64 outputs outstanding, so the other 61 were built only as the first came into service. An ordered compaction therefore takes one round of loads for each 64 segments. A higher bound would only move that limit, and was not tried. `CompactionPolicyTest.aWideRewriteNeedsOnlyOneRoundOfLoads` is expected to fail.
 
 **Not explained.** With the store slowed to 12 KB/s for each request, no load finished in 260 s, in 367849ef either. The node logged that the store did not answer. That fault hook gives 64 KB at a time, so it is silent for over 5 s between them, which is probably taken for a hang.

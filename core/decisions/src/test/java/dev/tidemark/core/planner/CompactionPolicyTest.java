@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -318,6 +319,24 @@ class CompactionPolicyTest {
     fill(5 * MB);
     rig.call(new Call.CompactAll("shop"));
     assertThat(worker.compactions(1_000)).hasSize(64).allMatch(Job::quick);
+  }
+
+  @Test
+  @KnownBug(id = "LOAD-8", fails = "built during the first load")
+  void aWideRewriteNeedsOnlyOneRoundOfLoads() {
+    rig.addNodes(1, 10_000 * MB);
+    rig.create("shop", 200, 1);
+    fill(5 * MB);
+    rig.nodes.get("n1").loadsBefore = rig.state("shop").current().number() + 1;
+    rig.call(new Call.CompactAll("shop"));
+
+    int built = 0;
+    for (int round = 0; round < 5; round++) {
+      built += worker.compactions(1_000).size();
+      worker.finish();
+    }
+
+    assertThat(built).as("the outputs built during the first load").isEqualTo(200);
   }
 
   @Test
