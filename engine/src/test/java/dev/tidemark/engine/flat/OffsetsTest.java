@@ -21,7 +21,7 @@ class OffsetsTest {
     for (int round = 0; round < 2_000; round++) {
       var numbers = new long[1 + dice.nextInt(1 << dice.nextInt(10))];
       long usual = centre();
-      long spread = 1L << dice.nextInt(40) * dice.nextInt(2);
+      long spread = 1L << (dice.nextInt(40) * dice.nextInt(2));
       double far = dice.nextDouble() * dice.nextInt(2);
       Arrays.setAll(
           numbers, _ -> (dice.nextDouble() < far ? centre() : usual) ^ dice.nextLong(spread));

@@ -348,7 +348,6 @@ public final class Drafts {
   static boolean isServed(CollectionRuntime draft) {
     CollectionState state = draft.state();
     long given = Objects.requireNonNull(state.draft()).lastOwn();
-    boolean readBack = draft.replicas().isAsleep() && !state.spec().opaque();
     return state.opening() == null
         && state.current().through() >= given
         && ((draft.replicas().isAsleep() && !state.spec().opaque())
