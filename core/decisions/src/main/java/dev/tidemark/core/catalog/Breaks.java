@@ -64,9 +64,14 @@ public final class Breaks {
     return basesSince(spec).filter(base -> base <= catalog.uploadEpoch()).max().orElse(0);
   }
 
-  /** The base of the first break or skip that a collection or draft has been through, or 0. */
-  static long first(CollectionSpec spec) {
-    return basesSince(spec).min().orElse(0);
+  /**
+   * The base of the first break or skip that a draft has been through, or 0. It also has the gaps
+   * that its collection had when it began. Its id does not tell those apart, since the restore of
+   * one collection raises no id ({@code BegunBeforeABreakTest}).
+   */
+  static long first(CollectionState draft) {
+    long inherited = draft.sinceFork().map(it -> it.start().spec().history()).orElse(0L);
+    return basesSince(draft.spec()).filter(base -> base > inherited).min().orElse(0);
   }
 
   private static LongStream basesSince(CollectionSpec spec) {

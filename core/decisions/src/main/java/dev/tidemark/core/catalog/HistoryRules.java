@@ -64,7 +64,7 @@ public final class HistoryRules {
         "the draft began before a restore or forced start, which may have lost some of its writes";
     // Any of its breaks may have taken a batch, even a restart whose older disks were noticed only
     // later. A draft that was written between two of them would otherwise pass with that hole.
-    if (loss > 0 && Objects.requireNonNull(draft.draft()).lastOwn() > Breaks.first(draft.spec())) {
+    if (loss > 0 && Objects.requireNonNull(draft.draft()).lastOwn() > Breaks.first(draft)) {
       throw conflict(
           why
               + ", and has been written since that or an earlier restore or restart; make the draft again");

@@ -100,11 +100,7 @@ class BegunBeforeABreakTest {
   @Test
   void aCollectionThatIsRestoredAloneTakesOnlyItsOwnJobs() {
     Call.Submit old = rig.submit("shop", compaction("shop", List.of())).by(someWork());
-    SavedCollection saved = SavedCollection.of(rig.log.image(), "shop").orElseThrow();
-    rig.call(new Call.Drop("shop"));
-    var catalog = new Catalog(rig.log.image());
-    catalog.replay(saved.as("shop", 2, file -> "2" + file.substring(1)).into(catalog, BASE));
-    lead(catalog);
+    restoreShopAlone(BASE);
 
     assertConflict(old, "created again");
     Call.Submit own = rig.submit("shop", compaction("shop", List.of(output()))).by(someWork());
@@ -158,6 +154,16 @@ class BegunBeforeABreakTest {
   void oneThatIsAsItCameBackIsPublishedOnceItIsChecked(Break kind) {
     loseABatchOfADraft(kind, true);
     rig.write("shop", 1_000);
+    assertConflict(publish(null), "expect_saved");
+    assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  void aMoveOfItsCollectionBeforeItBeganIsNoBreakOfADraft(Break kind) {
+    restoreShopAlone(Restore.base(NOW_MS - 60_000));
+    loseABatchOfADraft(kind, true);
+
     assertConflict(publish(null), "expect_saved");
     assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
   }
@@ -223,6 +229,14 @@ class BegunBeforeABreakTest {
     assertThat(catchThrowable(() -> await(publish(rig.status(DRAFT).saved()))))
         .as("the publish of a draft with a hole")
         .isNotNull();
+  }
+
+  private void restoreShopAlone(long base) {
+    SavedCollection saved = SavedCollection.of(rig.log.image(), "shop").orElseThrow();
+    rig.call(new Call.Drop("shop"));
+    var catalog = new Catalog(rig.log.image());
+    catalog.replay(saved.as("shop", 2, file -> "2" + file.substring(1)).into(catalog, base));
+    lead(catalog);
   }
 
   private long loseABatchOfADraft(Break kind, boolean copy) {
