@@ -80,4 +80,10 @@ As a trial, we made the simulator's planner skip in every term, and ran 120 seed
 
 A second model checked it by reading what each witness holds. **It stands.** In the two runs of "The last second", disks and store are the same, and restarted nodes and workers know nothing. A client knows its write's number, and gets 409 for it, but cannot give the write back.
 
-The archive is a witness that the argument leaves out. It is written once a second, as the tally is, so it can show a copy that the tally just misses. To ask it [as a group does](../catching-up-from-the-archive.md) would shorten that second and not remove it. That was not built.
+## The archive as a third witness
+
+The archive and the tally are written apart, so it can show a copy that the tally misses. From feature level 2, a restarted lone coordinator asks it [as a group does](../catching-up-from-the-archive.md), before it answers anything or leaves a note. It stops if the archive has more, and does not catch up, since the right disk may only be unmounted. A copy still passes if neither has heard of the later writes.
+
+Our first version asked the archive before it compared the tally. `LoneStartTest` showed that a copy which the tally had already exposed then waited for the archive.
+
+It costs a restart three listings and a read or two. The test is `OldCopyTest.theArchiveStopsACopyThatTheNotesMissAndTheRightDirectoryStillStarts`.

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.archive.ArchiveService;
 import dev.tidemark.coordinator.archive.Archiver;
+import dev.tidemark.coordinator.archive.StartCheck;
 import dev.tidemark.coordinator.archive.UnarchivedLog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.cells.CellFence;
@@ -47,6 +48,7 @@ import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -260,6 +262,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         new DirectoryGeneration(
             directory.generation(),
             peers::exchangeNotes,
+            this::askArchive,
             replica::position,
             thread,
             this::stopAsOld,
@@ -267,6 +270,23 @@ public final class CoordinatorProcess implements AutoCloseable {
     Runnable tick = () -> generation.tick(roster.group(), System.nanoTime() / 1_000_000);
     var _ = Periodic.schedule(thread, tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
     return generation;
+  }
+
+  private CompletableFuture<Boolean> askArchive() {
+    return restartedAlone
+        ? CompletableFuture.supplyAsync(
+            this::archiveShowsLoss, Thread.ofPlatform().daemon().name("start-check")::start)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private boolean archiveShowsLoss() {
+    var _ = new ArchiveHost().confirmLead(); // A loss that was accepted is then in the catalog.
+    try {
+      return replica.level() >= FeatureLevels.SECOND
+          && !(archive.checkStart(replica::image) instanceof StartCheck.NoLoss);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private CompletableFuture<List<String>> exchangeNotes(long group, List<String> added) {
@@ -424,7 +444,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public void foundOldDisks() {
-      if (!roster.isAlone()) { // For a lone one, the directory's generation has decided this.
+      if (!roster.isAlone()) { // For a lone one, its first look in the store has decided this.
         goOnAsOld("the archive has changes that it lacks");
       }
     }
@@ -517,7 +537,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       return 0;
     }
 
-    /** A lone coordinator's directory is checked by its generation. */
+    /** A lone coordinator's directory is checked by its first look in the store. */
     private CompletableFuture<?> resume(long term) {
       SkipOrders owed = roster.skips();
       boolean checks = !roster.isAlone() && hasStore() && replica.level() >= FeatureLevels.SECOND;

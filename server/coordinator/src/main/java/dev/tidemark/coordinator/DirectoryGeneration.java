@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Lets the store show that a lone coordinator has started on an older copy of its directory. Such a
@@ -37,6 +38,7 @@ final class DirectoryGeneration implements Witness {
 
   private final GenerationFile file;
   private final Witness store;
+  private final Supplier<CompletableFuture<Boolean>> archiveShowsLoss;
   private final LongSupplier position;
   private final Executor thread;
   private final Consumer<String> old;
@@ -74,6 +76,7 @@ final class DirectoryGeneration implements Witness {
   DirectoryGeneration(
       GenerationFile file,
       Witness store,
+      Supplier<CompletableFuture<Boolean>> archiveShowsLoss,
       LongSupplier position,
       Executor thread,
       Consumer<String> old,
@@ -81,6 +84,7 @@ final class DirectoryGeneration implements Witness {
       throws IOException {
     this.file = file;
     this.store = store;
+    this.archiveShowsLoss = archiveShowsLoss;
     this.position = position;
     this.thread = thread;
     this.old = old;
@@ -96,9 +100,9 @@ final class DirectoryGeneration implements Witness {
     }
     return CompletableFuture.supplyAsync(() -> GenerationLadder.above(count), thread)
         .thenCompose(above -> find(group, above, notes))
+        .thenComposeAsync(this::compareBoth, thread)
         .thenComposeAsync(
             all -> {
-              compare(all);
               if (compared || !all.contains(Tenancy.MARKED)) {
                 return completedFuture(all);
               }
@@ -108,6 +112,31 @@ final class DirectoryGeneration implements Witness {
             },
             thread)
         .thenApply(Tenancy::withoutGenerations);
+  }
+
+  /**
+   * The archive and the notes are written apart, so it may show a copy that they miss. It is asked
+   * before the first note, by which a copy could make the right directory look old.
+   */
+  private CompletableFuture<List<String>> compareBoth(List<String> notes) {
+    compare(notes);
+    if (compared || !notes.contains(Tenancy.MARKED)) {
+      return completedFuture(notes);
+    }
+    return archiveShowsLoss
+        .get()
+        .thenApply(
+            lost -> {
+              if (lost) {
+                throw refusal("the archive has changes that it lacks");
+              }
+              return notes;
+            });
+  }
+
+  private IllegalStateException refusal(String evidence) {
+    old.accept(evidence);
+    return new IllegalStateException(evidence);
   }
 
   private CompletableFuture<List<String>> find(long group, List<String> above, List<String> notes) {
@@ -168,8 +197,7 @@ final class DirectoryGeneration implements Witness {
       String evidence =
           "the store has this coordinator's directory at generation %d, and %s is at %d"
               .formatted(noted, file.path(), count);
-      old.accept(evidence);
-      throw new IllegalStateException(evidence);
+      throw refusal(evidence);
     }
   }
 

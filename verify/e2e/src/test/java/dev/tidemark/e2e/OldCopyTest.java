@@ -128,6 +128,25 @@ class OldCopyTest {
   }
 
   @Test
+  void theArchiveStopsACopyThatTheNotesMissAndTheRightDirectoryStillStarts() throws IOException {
+    Path obstacle = blockNotes();
+    copyWhileItRuns();
+    writeThreeMore();
+    var node = new Http(URI.create(url));
+    Eventually.holds(
+        () -> assertThat(node.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+    kill("coordinator");
+    kill("node");
+    unblockNotes(obstacle);
+    startNode();
+
+    assertAcknowledgesNothing("it is an old copy, since the archive");
+
+    startCoordinator("c1");
+    assertThat(search(write(4)).hits()).hasSize(5);
+  }
+
+  @Test
   void aRunningNodeStopsItThoughTheStoreShowsNothing() throws IOException {
     loseWritesThatTheStoreNeverHeardOf();
 
@@ -179,6 +198,7 @@ class OldCopyTest {
     kill("node");
     Trees.delete(dir.resolve("n1"));
     unblockNotes(obstacle);
+    hideArchive();
     startCoordinator("copy");
     startNode();
 
@@ -206,15 +226,19 @@ class OldCopyTest {
   }
 
   private void assertRefusesUntilTheLossIsAccepted() throws IOException {
+    assertAcknowledgesNothing("it is an old copy");
+    putDeletedFilesBack();
+    assertGoesOnOnceTheLossIsAccepted();
+  }
+
+  private void assertAcknowledgesNothing(String why) throws IOException {
     var replies = new ArrayList<CompletableFuture<Integer>>();
     assertRefusesTwice(
         () -> {
           replies.add(sendRowFour());
           assertThat(replies).map(reply -> reply.getNow(0)).doesNotContain(200);
         },
-        "it is an old copy");
-    putDeletedFilesBack();
-    assertGoesOnOnceTheLossIsAccepted();
+        why);
   }
 
   private void assertRefusesTwice(Runnable meanwhile, String why) throws IOException {
@@ -286,6 +310,7 @@ class OldCopyTest {
     writeThreeMore();
     kill("coordinator");
     unblockNotes(obstacle);
+    hideArchive();
   }
 
   /**
@@ -311,6 +336,10 @@ class OldCopyTest {
     Eventually.holds(() -> assertThat(dir.resolve("store/clusters")).isNotEmptyDirectory());
     Path link = groups.resolve(names("clusters").getFirst() + "." + Tenancy.EVICTED);
     return Files.createSymbolicLink(link, link);
+  }
+
+  private void hideArchive() throws IOException {
+    Files.move(dir.resolve("store/histories"), dir.resolve("hidden"));
   }
 
   private List<String> names(String folder) throws IOException {
