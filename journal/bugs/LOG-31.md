@@ -10,6 +10,6 @@
 
 **Test.** `LostDisksTest`.
 
-**A second fix.** An old node can answer for about half a second after the new cluster's first collection, and for any time if it is cut off. After a restore that breaks no promise: its answer is exact for the old version that it names, and a client that has seen a restored version gets `behind`. But a collection that was *created* counted from 1, so an old node would answer a search for its version with the old rows. Coordinators that know of a lost cluster now skip their numbers to the time of day before their first collection. `LostDisksTest.versionedSearchesGoOnUntilTheNewClusterHasACollection` requires that.
+**A second fix.** An old node can answer for about half a second after the new cluster's first collection, and for any time if it is cut off. After a restore that breaks no promise: its answer is exact for the old version that it names, and a client that has seen a restored version gets `behind`. But a collection that was *created* counted from 1, so an old node would answer a search for its version with the old rows. Coordinators that know of a lost cluster now skip their numbers to the time of day before their first collection. `LostDisksTest.versionedSearchesGoOnUntilTheNewClusterHasACollection` requires that, and failed without the skip.
 
 **Cost.** Such a cluster's numbers have 15 digits.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `StoreSourceTest` has the comparison. The old leader was tried only on real processes.
+**Test.** `StoreSourceTest` has the comparison, and failed without it. The old leader was tried only on real processes.

@@ -22,4 +22,6 @@ On real processes and a mock of S3 at its quota, a dropped collection's 17 files
 
 **Tests.** `ArchiveTest.aDropMakesRoomInAFullStore` was expected to fail. It now also has a backlog, fills the store twice, and checks that the latest state keeps its files. `aDropMakesRoomInAFullStoreHoweverMuchWasWrittenSince` is expected to fail.
 
-**Weighed again** by a second model, which built nothing. A reserve as large as the most log that can wait would cover any backlog, but would take an eighth of a coordinator's heap from the smallest store. To refuse small writes once the backlog passes the reserve would lower their documented room in an outage. Neither covers a store that is over its quota. The first is left to try.
+**Weighed again** by a second model, which built nothing. A reserve as large as the most log that can wait would cover any backlog, but would take an eighth of a coordinator's heap from the smallest store. To refuse small writes once the backlog passes the reserve would lower their documented room in an outage. Neither covers a store that is over its quota.
+
+**The larger reserve, tried.** A third model set it to at least twice the log that can wait. The expected failure still failed: its write overflows that log, so the archive needs a snapshot, whose size the reserve does not bound. It was left out. A reserve that follows the size of the catalog's snapshot has not been tried.

@@ -14,6 +14,6 @@
 
 ## The limit, checked
 
-A second model asked what the store knows, and **part of it fell**. Coordinators that run on and reach the store add each write to their archive. The restore read that archive, waited six seconds, and evicted them without looking again, so it also lost those six seconds. It now refuses if the archive has grown since it began, and looks both before and after it leaves its note. `AssumedStoppedTest.thoseOutOfReachAreNotReplacedWhileTheyAddToTheArchive` shows it. That costs a restore about nine listings.
+A second model asked what the store knows, and **part of it fell**. Coordinators that run on and reach the store add each write to their archive. The restore read that archive, waited six seconds, and evicted them without looking again, so it also lost those six seconds. It now refuses if the archive has grown since it began, and looks both before and after it leaves its note. `AssumedStoppedTest.thoseOutOfReachAreNotReplacedWhileTheyAddToTheArchive` failed without those looks. That costs a restore about nine listings.
 
 The rest stands. A cluster that cannot reach the store, or takes its first write just after the note, has left no sign. Only a lease would stop it.

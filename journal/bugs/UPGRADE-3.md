@@ -10,4 +10,4 @@
 
 **Cost.** A slow command now counts against `--wait`.
 
-**Test.** `RestartCommandTest`.
+**Test.** `RestartCommandTest` failed without the deadline.

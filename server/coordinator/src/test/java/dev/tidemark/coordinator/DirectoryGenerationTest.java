@@ -244,7 +244,8 @@ class DirectoryGenerationTest {
   private DirectoryGeneration open(String file, Witness notes) throws IOException {
     return new DirectoryGeneration(
         new GenerationFile(dir.resolve(file)),
-        notes, () -> CompletableFuture.completedFuture(false),
+        notes,
+        () -> CompletableFuture.completedFuture(false),
         () -> position,
         Runnable::run,
         evidence::add,
