@@ -96,7 +96,11 @@ final class CsvRows implements RowReader {
   /** A row that is suspect if it is the last is held back, or a stream would have saved it. */
   @Override
   public @Nullable RawRow next() throws IOException {
-    while ((held.isEmpty() || totals.awaitsMoreRows()) && read() instanceof RawRow row) {
+    while (held.isEmpty() || totals.awaitsMoreRows()) {
+      RawRow row = read();
+      if (row == null) {
+        break;
+      }
       held.add(row);
     }
     return held.poll();

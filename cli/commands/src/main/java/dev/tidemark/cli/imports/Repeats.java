@@ -85,7 +85,8 @@ final class Repeats {
       LongStream.Builder repeated = LongStream.builder();
       long previous = 0;
       long times = 0;
-      while (runs.poll() instanceof LongBuffer run) {
+      while (!runs.isEmpty()) {
+        LongBuffer run = runs.remove();
         long hash = run.get();
         times = hash == previous ? times + 1 : 1;
         previous = hash;
