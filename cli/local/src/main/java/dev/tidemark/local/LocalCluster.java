@@ -292,6 +292,28 @@ public final class LocalCluster implements AutoCloseable {
     return tool.waitFor() == 0;
   }
 
+  /** Restores a cell's archive into its emptied coordinators, as an operator would. */
+  public void restoreArchive(LocalProcess coordinator) {
+    List<String> command =
+        commands.tool(
+            "restore",
+            "--archive=" + store(coordinator.cell()),
+            "--coordinators=" + coordinator.address());
+    Path log = coordinator.log().resolveSibling("restore.log");
+    try {
+      Process restore =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(log.toFile())
+              .start();
+      if (restore.onExit().join().exitValue() != 0) {
+        throw new LocalClusterException("the restore failed: " + Files.readString(log));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Stops a process by SIGTERM and starts it again, unless the whole cluster has stopped. */
   public synchronized void stopAndStart(LocalProcess process) {
     if (!stopped) {

@@ -97,6 +97,11 @@ final class ChaosCommand implements Callable<Integer> {
   int collections = 6;
 
   @Option(
+      names = "--on-demand",
+      description = "Add eight collections that sleep and wake in the memory that --fill leaves.")
+  boolean onDemand;
+
+  @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Searches a second. Default: ${DEFAULT-VALUE}.")
@@ -129,6 +134,7 @@ final class ChaosCommand implements Callable<Integer> {
     require(
         engine == null || (collections > 1 && cells == 1 && urls.isEmpty()),
         "--engine needs two or more collections, in one cell of the run's own");
+    require(engine == null || !onDemand, "--on-demand does not go with --engine");
     if (engine == null) {
       faults.removeAll(Set.of(FaultKind.KILL_ENGINE, FaultKind.PAUSE_ENGINE));
     }
@@ -137,6 +143,7 @@ final class ChaosCommand implements Callable<Integer> {
         new Chaos(
             seed,
             collections,
+            onDemand,
             fill / 100.0,
             rate,
             rounds,

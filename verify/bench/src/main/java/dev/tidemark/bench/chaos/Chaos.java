@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run: fills a cluster, and then goes through rounds of faults, each followed by healing.
  *
+ * @param onDemand whether to add collections that sleep and wake
  * @param share of the nodes' memory to fill
  * @param rate visits a second. A visit is a search, or a few pages.
  * @param faultTime how long the overlapping faults of one round last
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record Chaos(
     long seed,
     int collections,
+    boolean onDemand,
     double share,
     int rate,
     int rounds,
@@ -85,7 +87,14 @@ public record Chaos(
         var clients = new Clients(front, seed, collections, samples)) {
       fill(clients);
       var nemesis = new Nemesis(cluster, front, clients, recorder, local.faults(), seed, log);
-      go(clients, () -> nemesis.round(faultTime));
+      boolean settled = go(clients, () -> nemesis.round(faultTime));
+      nemesis.checkAlive();
+      if (settled
+          && local.cells() == 1
+          && local.faults().contains(FaultKind.LOST_COORDINATORS)
+          && nemesis.loseCoordinators()) {
+        settle(clients);
+      }
       nemesis.checkAlive();
     }
   }
@@ -111,27 +120,35 @@ public record Chaos(
 
   private void fill(Clients clients) {
     log.accept("seed " + seed + ": filling " + collections + " collections");
-    log.accept("the nodes are %.0f%% full".formatted(100 * clients.fill(share)));
+    double filled = clients.fill(share);
+    log.accept("the nodes are %.0f%% full".formatted(100 * filled));
+    if (onDemand) {
+      clients.addSleepers(filled);
+    }
   }
 
-  private void go(Clients clients, Faults faults) throws IOException {
+  /** Returns whether the cluster settled after every round. */
+  private boolean go(Clients clients, Faults faults) throws IOException {
     clients.startSearching(rate);
     for (int round = 1; round <= rounds; round++) {
       clients.startRound();
       faults.causeAndHeal();
       log.accept("round " + round + " of " + rounds + " is healed");
-      if (!clients.finishRound()) {
-        log.accept("the cluster did not settle");
-        clients
-            .collections()
-            .forEach(
-                name ->
-                    clients
-                        .watcher()
-                        .wholeStatus(name)
-                        .ifPresent(status -> log.accept(Json.REPLIES.writeValueAsString(status))));
-        return;
+      if (!settle(clients)) {
+        return false;
       }
     }
+    return true;
+  }
+
+  private boolean settle(Clients clients) {
+    boolean settled = clients.finishRound();
+    if (!settled) {
+      log.accept("the cluster did not settle");
+      clients.collections().stream()
+          .flatMap(name -> clients.watcher().wholeStatus(name).stream())
+          .forEach(status -> log.accept(Json.REPLIES.writeValueAsString(status)));
+    }
+    return settled;
   }
 }

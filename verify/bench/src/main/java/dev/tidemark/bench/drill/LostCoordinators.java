@@ -40,7 +40,7 @@ record LostCoordinators(Run run, String name, Duration outage) {
     check.checkOldNumbers();
 
     long commandAt = System.nanoTime();
-    restoreThrough(coordinators.getFirst());
+    run.testbed().local().restoreArchive(coordinators.getFirst());
     run.tally().figure(name + ": the command took, s", Clock.secondsSince(commandAt));
     boolean saved = check.awaitWrite();
     double back = Clock.secondsSince(commandAt);
@@ -55,27 +55,5 @@ record LostCoordinators(Run run, String name, Duration outage) {
     run.tally()
         .figure(name + ": every collection was checked after, s", Clock.secondsSince(commandAt));
     check.conclude(name, killedAt);
-  }
-
-  private void restoreThrough(LocalProcess coordinator) {
-    LocalCluster cluster = run.testbed().local();
-    List<String> command =
-        cluster.command(
-            "restore",
-            "--archive=" + cluster.store(coordinator.cell()),
-            "--coordinators=" + coordinator.address());
-    Path log = coordinator.log().resolveSibling("restore.log");
-    try {
-      Process restore =
-          new ProcessBuilder(command)
-              .redirectErrorStream(true)
-              .redirectOutput(log.toFile())
-              .start();
-      if (restore.onExit().join().exitValue() != 0) {
-        throw new IllegalStateException("the restore failed: " + Files.readString(log));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.bench.chaos.check;
 
+import dev.tidemark.bench.chaos.history.Event.Restored;
 import dev.tidemark.bench.chaos.check.Trace.Answered;
 import dev.tidemark.bench.chaos.history.Answer;
 import dev.tidemark.bench.chaos.history.Event.Caller;
@@ -32,6 +33,12 @@ final class DeadlineCheck {
               sample -> sample.areClean() && isWithin(sample.exchange(), calm.healedUs(), limit))) {
         findings.breach(
             Rule.DEADLINE, calm.healedUs(), "some node stayed down or kept superseded data");
+      }
+    }
+    for (Restored restored : history.all(Restored.class)) {
+      findings.count("restores from the archive");
+      if (restored.failure() != null) {
+        findings.breach(Rule.RESTORABLE, restored.timeUs(), restored.failure());
       }
     }
     for (Repair repair : history.all(Repair.class)) {

@@ -30,6 +30,7 @@ public final class Judge {
     CommandCheck.check(history, findings);
     ProcessCheck.check(history, findings);
     EditionCheck.check(history, findings);
+    SleepCheck.check(history, findings);
     history.all(Fault.class).stream().filter(Fault::begins).forEach(_ -> findings.count("faults"));
     if (history.all(Calm.class).isEmpty()) {
       findings.breach(Rule.EVIDENCE, 0, "no run in this history got as far as healing");

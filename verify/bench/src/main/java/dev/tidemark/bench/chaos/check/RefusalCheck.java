@@ -1,5 +1,7 @@
 package dev.tidemark.bench.chaos.check;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Event.Caller;
 import dev.tidemark.bench.chaos.history.Event.Operation;
@@ -19,6 +21,7 @@ final class RefusalCheck {
   private final List<Outage> outages;
 
   private final List<Event.Fault> forces;
+  private final Set<String> onDemand;
 
   /** By collection, how many of its drafts a forced start has cost. */
   private final Map<String, Integer> lostDrafts = new HashMap<>();
@@ -27,6 +30,7 @@ final class RefusalCheck {
     this.history = history;
     this.findings = findings;
     this.outages = history.all(Outage.class);
+    this.onDemand = history.all(Event.OnDemand.class).stream().map(Event.OnDemand::collection).collect(Collectors.toSet());
     this.forces =
         history.all(Event.Fault.class).stream()
             .filter(fault -> fault.what().startsWith(Event.Fault.FORCED))
@@ -65,7 +69,7 @@ final class RefusalCheck {
     if (search.caller() == Caller.AUDIT && !exchange.succeeded()) {
       findings.breach(Rule.DEADLINE, exchange.doneUs(), "a settled cluster refused " + search);
     }
-    if (search.minVersion() > 0 && search.minChange() == 0 && isInOutage(exchange)) {
+    if (search.minVersion() > 0 && search.minChange() == 0 && isInOutage(exchange) && !onDemand.contains(search.collection())) {
       findings.count("searches with every coordinator down");
       // The newest version may have reached only some entries. The Java client must find one.
       boolean excused = search.caller() == Caller.PLAIN && exchange.refusedAs("behind");

@@ -21,6 +21,8 @@ import java.util.Locale;
  *       no node passes its budget, and status claims nothing early.
  *   <li>{@code deadline}: After healing, the newest version is on every copy in 120 s, and the rest
  *       is freed in 60 s more.
+ *   <li>{@code restorable}: The archive catches up, and can be restored. The other rules then
+ *       require all that was acknowledged to be there.
  *   <li>{@code graceful}, {@code no_crash}, {@code evidence}: SIGTERM stops a node in 10 s, no
  *       process exits unasked, and the run did real work.
  * </ul>
@@ -41,6 +43,7 @@ public enum Rule {
   BUDGET,
   HONEST_STATUS,
   DEADLINE,
+  RESTORABLE,
   NO_CRASH,
   GRACEFUL,
   /** The history holds too little to show anything. */

@@ -28,7 +28,9 @@ public enum FaultKind {
   LOST_ROWS(0),
   LOST_INDEX(0),
   LONG_PAUSE(0),
-  REUSED_ADDRESS(0);
+  REUSED_ADDRESS(0),
+  // It ends a run that has one cell.
+  LOST_COORDINATORS(0);
 
   /** How likely it is among the faults that overlap. */
   final int weight;

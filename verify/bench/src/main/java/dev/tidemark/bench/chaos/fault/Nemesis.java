@@ -1,5 +1,6 @@
 package dev.tidemark.bench.chaos.fault;
 
+import java.util.concurrent.TimeoutException;
 import dev.tidemark.bench.chaos.fault.Machines.Disk;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Recorder;
@@ -33,6 +34,8 @@ import java.util.random.RandomGenerator;
  */
 public final class Nemesis {
   private static final Duration NEIGHBOURS_FOR = Duration.ofSeconds(15);
+
+  private static final Duration ARCHIVE_LIMIT = Duration.ofMinutes(2);
 
   private record Step(long atMs, Runnable action) {}
 
@@ -70,7 +73,7 @@ public final class Nemesis {
     this.injector = new Injector(cluster, machines, this::leaderOf);
     for (FaultKind kind : new TreeSet<>(kinds)) {
       overlapping.addAll(Collections.nCopies(kind.weight, kind));
-      if (kind.weight == 0 && kind != FaultKind.LEFT_BEHIND) {
+      if (kind.weight == 0 && kind != FaultKind.LEFT_BEHIND && kind != FaultKind.LOST_COORDINATORS) {
         openings.add(kind);
       }
     }
@@ -221,6 +224,40 @@ public final class Nemesis {
 
   private LocalProcess leaderOf(String cell) {
     return leaders.getOrDefault(cell, cluster.processes(cell, Role.COORDINATOR).getFirst());
+  }
+
+  /**
+   * Once status says that the archive has caught up, wipes every coordinator's disk, and restores
+   * as the manual says. Returns whether that succeeded.
+   */
+  public boolean loseCoordinators() {
+    String failure = null;
+    try {
+      awaitArchive();
+      String what = "loss of every coordinator's disk";
+      note(what, true);
+      List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+      group.forEach(LocalProcess::pause);
+      group.forEach(LocalProcess::wipe);
+      group.forEach(LocalProcess::start);
+      group.forEach(LocalProcess::awaitReady);
+      cluster.restoreArchive(group.getFirst());
+      note(what, false);
+    } catch (LocalClusterException | TimeoutException e) {
+      failure = e.toString();
+    }
+    recorder.record(new Event.Restored(recorder.nowUs(), failure));
+    return failure == null;
+  }
+
+  private void awaitArchive() throws TimeoutException {
+    long deadline = Clock.after(ARCHIVE_LIMIT);
+    while (!clients.watcher().isArchived()) {
+      if (Clock.isPast(deadline)) {
+        throw new TimeoutException("the archive did not catch up");
+      }
+      Clock.sleep(Duration.ofMillis(100));
+    }
   }
 
   /** Records any process that has ended by itself since the faults were healed. */

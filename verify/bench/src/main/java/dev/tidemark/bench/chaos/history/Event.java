@@ -12,6 +12,15 @@ public sealed interface Event {
   /** A collection that the run made. */
   record Created(String collection, int shards) implements Event {}
 
+  /** It may sleep, and then needs the coordinators to wake. */
+  record OnDemand(String collection) implements Event {}
+
+  /** Its status said that it slept. */
+  record Asleep(String collection, long timeUs) implements Event {}
+
+  /** Every coordinator lost its disk, and the archive was restored, unless there is a failure. */
+  record Restored(long timeUs, @Nullable String failure) implements Event {}
+
   /**
    * A batch, before it is first sent. It is sent until it is acknowledged, so its change is known,
    * and that orders it among the other batches of its rows.

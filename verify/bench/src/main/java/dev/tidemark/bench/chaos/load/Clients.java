@@ -1,5 +1,7 @@
 package dev.tidemark.bench.chaos.load;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Rows;
 import dev.tidemark.bench.conformance.Samples;
@@ -32,6 +34,8 @@ public final class Clients implements AutoCloseable {
   private static final List<Integer> SHARDS = List.of(8, 16, 4, 32, 1, 8);
   private static final int GROWTH_ROWS = 250;
   private static final int STEWARDS = 3;
+  private static final int ENGINE_VISITS_IN_AUDIT = 4;
+  private static final Duration WAKE_LIMIT = Duration.ofMinutes(2);
 
   private final Front front;
   private final Watcher watcher;
@@ -43,12 +47,13 @@ public final class Clients implements AutoCloseable {
   private final List<Steward> stewards = new ArrayList<>();
   private final TidemarkClient stewardsClient;
   private final Publisher publisher;
+  private final Sleepers sleepers;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<CompletableFuture<?>> round = new ArrayList<>();
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
-  private final AtomicInteger visits = new AtomicInteger();
+  private final AtomicInteger engineVisits = new AtomicInteger();
   private List<String> nodes = List.of();
-  private volatile boolean visitsPaused;
+  private volatile boolean auditing;
   private volatile boolean writing;
   private volatile boolean closed;
 
@@ -57,6 +62,7 @@ public final class Clients implements AutoCloseable {
     this.watcher = new Watcher(front);
     this.reader = new Reader(front);
     this.dice = new SplittableRandom(seed);
+    this.sleepers = new Sleepers(seed);
     var racersDice = new SplittableRandom(~seed);
     for (int i = 0; i < collections; i++) {
       var shelf =
@@ -102,7 +108,7 @@ public final class Clients implements AutoCloseable {
 
   /** Makes the collections, and adds rows until the nodes are that full. Returns how full. */
   public double fill(double share) {
-    shelves.forEach(this::create);
+    create(shelves);
     long deadline = Clock.after(GIVE_UP.multipliedBy(3));
     for (int turn = 0; !Clock.isPast(deadline); turn++) {
       Optional<Event.Nodes> sample = watcher.nodes();
@@ -128,6 +134,17 @@ public final class Clients implements AutoCloseable {
     throw new IllegalStateException("the cluster did not fill to " + share + " of its memory");
   }
 
+  /** Adds on-demand collections, which together need more memory than {@link #fill} has left. */
+  public void addSleepers(double share) {
+    sleepers.add(front, () -> closed);
+    create(sleepers.shelves);
+    long rows = shelves.stream().mapToLong(shelf -> (long) shelf.rows.get() * shelf.copies).sum();
+    start(round, () -> sleepers.fill(rows * (1 - share) / share, GROWTH_ROWS));
+    if (!awaitRound(Clock.after(GIVE_UP))) {
+      throw new IllegalStateException("the on-demand collections did not take their rows");
+    }
+  }
+
   /** Cells hold different numbers of copies, so one would be full before the other is near it. */
   private List<Shelf> shelvesOfEmptiestCell() {
     List<String> cells = watcher.cellsByFill();
@@ -138,7 +155,11 @@ public final class Clients implements AutoCloseable {
         .orElse(shelves);
   }
 
-  private void create(Shelf shelf) {
+  private void create(List<Shelf> group) {
+    group.forEach(shelf -> create(shelf, group.indexOf(shelf)));
+  }
+
+  private void create(Shelf shelf, int number) {
     var definition =
         new HashMap<String, Object>(
             Map.of("shards", shelf.shards, "copies", shelf.copies, "fields", Rows.FIELDS));
@@ -147,10 +168,14 @@ public final class Clients implements AutoCloseable {
       definition.putAll(
           Map.of("engine", Samples.ENGINE, "settings", shelf.samples.kind.settings()));
     }
+    if (shelf.onDemand) {
+      definition.put("residency", "on_demand");
+      front.recorder().record(new Event.OnDemand(shelf.name));
+    }
     // Only an even deal lets every cell fill.
     List<String> cells = watcher.cells();
     if (!cells.isEmpty()) {
-      shelf.cell = cells.get(shelves.indexOf(shelf) % cells.size());
+      shelf.cell = cells.get(number % cells.size());
       definition.put("cell", shelf.cell);
     }
     if (!front.operate("PUT", shelf.path(), definition)
@@ -176,27 +201,32 @@ public final class Clients implements AutoCloseable {
   }
 
   private void visit(Shelf shelf, SplittableRandom visitor) {
-    visits.incrementAndGet();
+    if (shelf.samples == null) {
+      reader.visit(shelf, visitor);
+      return;
+    }
     try {
-      if (!visitsPaused) {
+      if (engineVisits.incrementAndGet() <= ENGINE_VISITS_IN_AUDIT || !auditing) {
         reader.visit(shelf, visitor);
       }
     } finally {
-      visits.decrementAndGet();
+      engineVisits.decrementAndGet();
     }
   }
 
   /**
-   * No search of an audit may be refused, although the visits go on. They pause only beside a
-   * user's engine, which may serve fewer than they ask. A node is then right to refuse any search.
+   * No search of an audit may be refused, although the visits go on. A user's engine may serve
+   * fewer than they ask, and a node is then right to refuse some. So meanwhile it gets only a few
+   * at a time, which cannot pile up.
    */
   private void audit() {
-    visitsPaused = shelves.stream().anyMatch(shelf -> shelf.samples != null);
-    while (visitsPaused && visits.get() > 0) {
+    auditing = true;
+    while (engineVisits.get() > ENGINE_VISITS_IN_AUDIT) {
       Clock.sleep(Duration.ofMillis(20));
     }
     shelves.forEach(reader::audit);
-    visitsPaused = false;
+    auditing = false;
+    sleepers.audit(watcher, reader, WAKE_LIMIT);
   }
 
   /**
@@ -212,6 +242,10 @@ public final class Clients implements AutoCloseable {
     stewards.forEach(each -> start(round, () -> whileWriting(each::step)));
     start(round, () -> whileWriting(publisher::step));
     start(round, () -> whileWriting(publisher::view));
+    if (!sleepers.shelves.isEmpty()) {
+      start(round, () -> whileWriting(sleepers::write));
+      start(round, () -> whileWriting(() -> sleepers.visit(watcher, reader)));
+    }
     var operator =
         new Operator(
             front, shelves.stream().filter(it -> it.samples == null).toList(), nodes, dice.split());
@@ -248,9 +282,8 @@ public final class Clients implements AutoCloseable {
       publisher.view();
       watcher.nodes();
     }
-    front
-        .recorder()
-        .record(new Event.Calm(Set.copyOf(collections()), healedUs, front.recorder().nowUs()));
+    Set<String> names = allShelves().stream().map(shelf -> shelf.name).collect(Collectors.toSet());
+    front.recorder().record(new Event.Calm(names, healedUs, front.recorder().nowUs()));
     return settled;
   }
 
@@ -276,9 +309,10 @@ public final class Clients implements AutoCloseable {
 
   /** Rest must last a second, because the planner may start a move just after it has settled. */
   private boolean awaitRest(long deadline) {
+    List<Shelf> all = allShelves();
     for (int calmPolls = 0; calmPolls < 5; Clock.sleep(POLL)) {
       long resting =
-          shelves.stream()
+          all.stream()
               .filter(
                   shelf ->
                       watcher
@@ -287,12 +321,16 @@ public final class Clients implements AutoCloseable {
                           .isPresent())
               .count();
       boolean clean = watcher.nodes().filter(Event.Nodes::areClean).isPresent();
-      calmPolls = clean && resting == shelves.size() ? calmPolls + 1 : 0;
+      calmPolls = clean && resting == all.size() ? calmPolls + 1 : 0;
       if (Clock.isPast(deadline)) {
         return false;
       }
     }
     return true;
+  }
+
+  private List<Shelf> allShelves() {
+    return Stream.concat(shelves.stream(), sleepers.shelves.stream()).toList();
   }
 
   private void whileWriting(Runnable step) {

@@ -88,6 +88,11 @@ final class Reader implements AutoCloseable {
         request(ask).minChange(change).minVersion(minVersion).build());
   }
 
+  /** Whether one search was answered. */
+  boolean wake(Shelf shelf) {
+    return send(shelf, Caller.PLAIN, front.anyNode(), Ask.CENSUS, request(Ask.CENSUS).build()).isPresent();
+  }
+
   /** Asks every node for a count, and reads every row once. */
   void audit(Shelf shelf) {
     Samples samples = shelf.samples;

@@ -17,6 +17,8 @@ final class Shelf {
   /** Where its files come from, if it is opaque. */
   @Nullable Samples samples;
 
+  boolean onDemand;
+
   /** Its rows are numbered from 0 to below this. */
   final AtomicInteger rows = new AtomicInteger();
 

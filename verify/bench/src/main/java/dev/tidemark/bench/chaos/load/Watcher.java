@@ -99,12 +99,31 @@ public final class Watcher {
     Front.Reply reply = front.get(shelf.path());
     return reply
         .as(CollectionStatus.class)
+        .map(this::noteSleep)
         .map(status -> front.recorder().record(gist(reply.exchange(), status)));
+  }
+
+  /** Records only whether it sleeps. */
+  void noteSleep(Shelf shelf) {
+    wholeStatus(shelf.name).ifPresent(this::noteSleep);
+  }
+
+  private CollectionStatus noteSleep(CollectionStatus status) {
+    if (status.state() == State.ASLEEP) {
+      front.recorder().record(new Event.Asleep(status.name(), front.recorder().nowUs()));
+    }
+    return status;
+  }
+
+  /** Whether status says that the archive lacks nothing. */
+  public boolean isArchived() {
+    return front.get("/v1/cluster").as(ClusterStatus.class).filter(cluster -> cluster.archiveLagMs() == 0).isPresent();
   }
 
   private Status gist(Exchange exchange, CollectionStatus status) {
     long version = status.current().version();
     boolean settled = status.state() == State.SETTLED;
+    boolean rests = status.state() == State.ASLEEP && status.waits().isEmpty();
     Set<String> inSync =
         status.placement().stream()
             .filter(copy -> copy.state() == CopyState.IN_SYNC)
@@ -128,10 +147,10 @@ public final class Watcher {
         version,
         status.current().through(),
         status.saved(),
-        settled,
+        settled || rests,
         status.waits().stream().map(wait -> wait.cause().code()).distinct().toList(),
         inSync,
-        everywhere,
+        everywhere || rests,
         Optional.ofNullable(status.indexes().get("title")).map(Watcher::analyzer).orElse(""),
         objects);
   }

@@ -37,19 +37,28 @@ final class Writer implements Producer {
   /** Saves one batch and reads it back. Now and then it sends an earlier one again. */
   @Override
   public void step(Reader reader) {
-    int kind = dice.nextInt(200);
-    int size = kind < 170 ? dice.nextInt(1, 6) : kind < 199 ? 30 : 300;
-    List<Integer> rows =
-        dice.ints(size, 0, shelf.rows.get() / SHARES)
-            .map(n -> n * SHARES + share)
-            .distinct()
-            .boxed()
-            .toList();
+    List<Integer> rows = drawRows();
     long change = sender.save(sender.drawBatch(rows));
     if (change != 0 && dice.nextBoolean()) {
       reader.readBack(shelf, Ask.lookUp(rows.subList(0, Math.min(5, rows.size()))), change, dice);
     }
     sender.perhapsRepeat();
     Clock.sleep(Duration.ofMillis(dice.nextInt(400)));
+  }
+
+  /** Saves one batch without the search that would wake the collection. */
+  void saveUnread() {
+    sender.save(sender.drawBatch(drawRows()));
+    sender.perhapsRepeat();
+  }
+
+  private List<Integer> drawRows() {
+    int kind = dice.nextInt(200);
+    int size = kind < 170 ? dice.nextInt(1, 6) : kind < 199 ? 30 : 300;
+    return dice.ints(size, 0, shelf.rows.get() / SHARES)
+        .map(n -> n * SHARES + share)
+        .distinct()
+        .boxed()
+        .toList();
   }
 }
