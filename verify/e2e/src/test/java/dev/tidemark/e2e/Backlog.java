@@ -1,5 +1,8 @@
 package dev.tidemark.e2e;
 
+import java.util.Map;
+import java.util.Set;
+import dev.tidemark.wire.FaultPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -37,11 +40,24 @@ final class Backlog {
    * assertion is never tried again.
    */
   static void untilCaught(LocalCluster cluster, Trial trial) throws IOException {
+    untilCaught(cluster, () -> Revised.awaitHealth(cluster), trial);
+  }
+
+  static void untilCaught(LocalCluster cluster, Runnable awaitHealth, Trial trial) throws IOException {
     for (int count = 1; !trial.caught("-" + count + "-"); count++) {
       assertThat(count).as("trials that caught no write").isLessThan(MAX_TRIALS);
       cluster.processes().forEach(LocalProcess::resume);
-      Revised.awaitHealth(cluster);
+      awaitHealth.run();
     }
+  }
+
+  /**
+   * A node calls its spare copy off once another is answered, which would hide the lack of any
+   * other guard. From now on that message is lost, with all else that it sends to the holder.
+   */
+  static void loseCallOffs(LocalProcess sender, LocalProcess holder) {
+    Eventually.suffer(
+        List.of(sender), new FaultPlan(Set.of(holder.id()), Set.of(), Map.of(), 0, "", Map.of()));
   }
 
   /** How many writes from clients wait unread in the process's sockets, by Linux's own tables. */

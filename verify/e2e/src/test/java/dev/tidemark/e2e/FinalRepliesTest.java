@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import dev.tidemark.wire.FaultPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.Headers;
@@ -26,7 +27,7 @@ class FinalRepliesTest {
 
   @BeforeAll
   static void start() {
-    cluster = Clusters.named("final-replies").nodes(2).workers(2).start();
+    cluster = Clusters.named("final-replies").nodes(2).workers(2).faultHooks(true).start();
     healthy = new Http(cluster.process("n1").url());
   }
 
@@ -51,15 +52,14 @@ class FinalRepliesTest {
     Eventually.holds(() -> node.post(path + "/rows", line).ok());
   }
 
-  private static void sendBadWrites(String path, String line) {
+  private static List<CompletableFuture<Void>> sendBadWrites(String path, String line) {
     Runnable refused =
         () ->
             Eventually.holds(
                 () -> assertThat(healthy.post(path + "/rows", line).status()).isEqualTo(400));
-    Stream.generate(() -> CompletableFuture.runAsync(refused, Thread::startVirtualThread))
+    return Stream.generate(() -> CompletableFuture.runAsync(refused, Thread::startVirtualThread))
         .limit(8)
-        .toList()
-        .forEach(CompletableFuture::join);
+        .toList();
   }
 
   /** Row a, once all that has been saved is served. */
@@ -74,23 +74,56 @@ class FinalRepliesTest {
    * draws its first worker, so it takes several to leave a twin in the paused one.
    */
   @Test
-  void aRefusedWriteIsNotSavedByItsTwinOnceItHasBecomeValid() {
+  void aRefusedWriteIsNotSavedByItsTwinOnceItHasBecomeValid() throws IOException {
     String path = create("refused");
     for (LocalProcess worker : cluster.processes(Role.WORKER)) {
-      String line =
-          "{\"id\": \"a\", \"n\": 1, \"%s\": 1%s}"
-              .formatted(worker.id(), " ".repeat(Sealer.SMALL_BYTES));
-      sendBadWrites(path, line); // A connection that is opened in the pause would carry nothing.
-      worker.pause();
-      sendBadWrites(path, line);
-      healthy.put(path + "/fields/" + worker.id(), "{\"type\": \"long\"}").ok();
+      Backlog.untilCaught(
+          cluster,
+          FinalRepliesTest::awaitWorkers,
+          suffix -> aTwinIn(worker, path, worker.id() + suffix.replace('-', 'x')));
+    }
+  }
+
+  /** The other worker is paused too, until a twin has arrived that cannot be called off. */
+  private static boolean aTwinIn(LocalProcess worker, String path, String field) {
+    String line =
+        "{\"id\": \"a\", \"n\": 1, \"%s\": 1%s}".formatted(field, " ".repeat(Sealer.SMALL_BYTES));
+    LocalProcess node = cluster.process("n1");
+    List<LocalProcess> workers = cluster.processes(Role.WORKER);
+    // A connection that is opened in the pause would carry nothing.
+    sendBadWrites(path, line).forEach(CompletableFuture::join);
+    double before = writesEndedBy(worker);
+    workers.forEach(LocalProcess::pause);
+    var refusals = sendBadWrites(path, line);
+    boolean arrived = Backlog.awaitRelayedWrites(worker, 1);
+    Backlog.loseCallOffs(node, worker);
+    try {
+      workers.stream().filter(other -> !other.equals(worker)).forEach(LocalProcess::resume);
+      refusals.forEach(CompletableFuture::join);
+      healthy.put(path + "/fields/" + field, "{\"type\": \"long\"}").ok();
       worker.resume();
 
+      awaitWorkers();
       Eventually.holds(
-          () -> assertThat(healthy.get("/v1/cluster").ok().get("workers").asInt()).isEqualTo(2));
-      write(healthy, path, "{\"id\": \"b\"}");
-      assertThat(valueIn(path)).isZero();
+          () -> {
+            assertThat(Backlog.relayedWritesIn(worker)).isZero();
+            assertThat(Backlog.sum(List.of(worker), "tidemark_worker_writes ")).isZero();
+          });
+    } finally {
+      Eventually.suffer(List.of(node), FaultPlan.NONE);
     }
+    write(healthy, path, "{\"id\": \"b\"}");
+    assertThat(valueIn(path)).isZero();
+    return arrived && writesEndedBy(worker) > before;
+  }
+
+  private static double writesEndedBy(LocalProcess worker) {
+    return Backlog.sum(List.of(worker), "tidemark_worker_write_seconds_count");
+  }
+
+  private static void awaitWorkers() {
+    Eventually.holds(
+        () -> assertThat(healthy.get("/v1/cluster").ok().get("workers").asInt()).isEqualTo(2));
   }
 
   /** Each fence raises the cell's revision, which a fresh token shows. */

@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import dev.tidemark.wire.FaultPlan;
 import static dev.tidemark.e2e.Revised.COLLECTIONS;
 import static dev.tidemark.e2e.Revised.assertAllAt;
 import static dev.tidemark.e2e.Revised.path;
@@ -37,7 +38,7 @@ class RecreatedCollectionTest {
 
   @BeforeAll
   static void start() {
-    cluster = Clusters.named("recreated-collection").cells(2).nodes(2).workers(2).start();
+    cluster = Clusters.named("recreated-collection").cells(2).nodes(2).workers(2).faultHooks(true).start();
     healthy = http("n1");
     Revised.createCollections(healthy);
   }
@@ -50,6 +51,11 @@ class RecreatedCollectionTest {
   @AfterEach
   void wakeAll() {
     cluster.processes().forEach(LocalProcess::resume);
+  }
+
+  @AfterEach
+  void mendLinks() {
+    cluster.process("n2").setFaults(FaultPlan.NONE);
   }
 
   @AfterAll
@@ -208,6 +214,9 @@ class RecreatedCollectionTest {
     var replies = Revised.startEach(rows, row -> read(() -> row.write(through, 1)));
     LocalProcess holder = cluster.process(paused);
     long copies = Backlog.awaitRelayedWrites(holder, 1) ? Backlog.allRelayedWritesIn(holder) : 0;
+    if (copies > 0 && holder.role() == Role.WORKER) {
+      Backlog.loseCallOffs(cluster.process("n2"), holder);
+    }
     cluster.process(detour).resume();
     replies.forEach(CompletableFuture::join);
     if (copies > 0) {
