@@ -113,10 +113,6 @@ final class NextRelease {
         "$0 if (message instanceof ToPeer.Novelty) { " + NEXT + "read(\"message\"); return; }");
   }
 
-  /**
-   * It waits for the level's commit. In the same entry as the level, it would stop this release as
-   * an unknown record, before that had read the level.
-   */
   private void addLogRecord() throws IOException {
     edit(
         "core.catalog.CatalogRecord",
@@ -129,7 +125,7 @@ final class NextRelease {
     edit(
         "core.planner.Planner",
         "void tick\\(\\) \\{",
-        "$0 if (" + NEXT + "inForce) state.record(new CatalogRecord.Novelty());");
+        "$0 if (state.catalog().level() >= " + LEVEL + ") state.record(new CatalogRecord.Novelty());");
   }
 
   /** Rows objects get a format number that this release refuses. */

@@ -59,6 +59,9 @@ public final class OutputBuffer {
   private final long term;
   private final long firstPosition;
 
+  /** Batches that take no more records, and wait for room. The open one follows them. */
+  private final Deque<List<CatalogRecord>> ended = new ArrayDeque<>();
+
   // The open batch, and what has been said since the last flush or waits for that batch.
   private List<CatalogRecord> records = new ArrayList<>();
   private boolean urgent;
@@ -89,6 +92,16 @@ public final class OutputBuffer {
   /** Has it ride with the next batch that goes anyway. No message and no read waits for it. */
   public void recordLazily(CatalogRecord record) {
     records.add(record);
+  }
+
+  /**
+   * Puts later records in a later entry of the log. The catalog must be sound as it is, since that
+   * entry may never commit. Outputs wait for both.
+   */
+  public void endBatch() {
+    ended.add(records);
+    records = new ArrayList<>();
+    urgent = true;
   }
 
   /** Sends off the lazy records too. */
@@ -125,7 +138,7 @@ public final class OutputBuffer {
 
   /** The catalog's position once every record so far is committed. */
   public long position() {
-    return committedPosition + inFlight.size() + (records.isEmpty() ? 0 : 1);
+    return committedPosition + inFlight.size() + ended.size() + (records.isEmpty() ? 0 : 1);
   }
 
   /** Whether what only catalogs from before {@code position} name may be deleted from the store. */
@@ -152,9 +165,12 @@ public final class OutputBuffer {
 
   /** To be called at the end of each turn. */
   public void flush() {
+    while (!ended.isEmpty() && hasRoom()) {
+      append(ended.remove(), new ArrayList<>());
+    }
     if (urgent) {
       if (hasRoom()) {
-        append();
+        appendOpenBatch();
       }
       return;
     }
@@ -176,17 +192,20 @@ public final class OutputBuffer {
     return inFlight.size() < (committedPosition == firstPosition ? 1 : MAX_IN_FLIGHT);
   }
 
-  private void append() {
-    long position = committedPosition + inFlight.size();
-    var batch =
-        new RecordBatch(position, position == firstPosition ? RecordBatch.ANY_TERM : term, records);
+  private void appendOpenBatch() {
+    List<CatalogRecord> open = records;
     records = new ArrayList<>();
     urgent = false;
     List<Runnable> waiting = take(said);
     waiting.addAll(take(afterRecords));
     waiting.addAll(take(answers));
+    append(open, waiting);
+  }
+
+  private void append(List<CatalogRecord> batch, List<Runnable> waiting) {
+    long position = committedPosition + inFlight.size();
     inFlight.add(waiting);
-    io.append(batch);
+    io.append(new RecordBatch(position, position == firstPosition ? RecordBatch.ANY_TERM : term, batch));
   }
 
   /** The oldest batch in flight has been applied and accepted. */

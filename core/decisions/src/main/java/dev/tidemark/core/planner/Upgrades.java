@@ -15,16 +15,28 @@ final class Upgrades {
    * up to the lowest that this one can write.
    */
   static void begin(PlannerState planner, boolean isNew) {
-    raise(
+    record(
         planner,
         isNew && !planner.output().choosesFirstLevel()
             ? FeatureLevels.SUPPORTED.highest()
             : FeatureLevels.SUPPORTED.lowest());
   }
 
-  static UpgradeStatus raise(PlannerState planner, int level) {
-    if (level > planner.catalog().level()) {
+  private static boolean record(PlannerState planner, int level) {
+    boolean rises = level > planner.catalog().level();
+    if (rises) {
       planner.record(new CatalogRecord.LevelRaised(level));
+    }
+    return rises;
+  }
+
+  /**
+   * The level ends its log entry. Beside a record of the new level, a member on the old release
+   * could not read it, and would stop without naming the cause ({@code UpgradeEntryTest}).
+   */
+  static UpgradeStatus raise(PlannerState planner, int level) {
+    if (record(planner, level)) {
+      planner.output().endBatch();
     }
     return UpgradeStatus.of(
         planner.catalog().level(),

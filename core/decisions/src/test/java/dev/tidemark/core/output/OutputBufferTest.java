@@ -91,6 +91,23 @@ class OutputBufferTest implements OutputBuffer.Io {
   }
 
   @Test
+  void anEndedBatchWaitsForRoomAndTakesNoLaterRecord() {
+    output.record(RECORD);
+    output.answer(() -> seen.add("answer"));
+    output.endBatch();
+    record(RECORD);
+    record(RECORD);
+    assertThat(output.position()).isEqualTo(3);
+    expect("append 1 at 0");
+    commit();
+    expect("append 1 at 1", "append 2 at 2");
+    commit();
+    expect();
+    commit();
+    expect("answer");
+  }
+
+  @Test
   void anAnswerInTheSameTurnAsARecordNeedsNoRound() {
     started();
     output.answer(() -> seen.add("answer"));

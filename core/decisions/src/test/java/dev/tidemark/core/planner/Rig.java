@@ -48,6 +48,7 @@ final class Rig implements Planner.Io {
   final Catalog log;
   final Map<String, FakeNode> nodes = new LinkedHashMap<>();
   final Planner planner;
+  Consumer<RecordBatch> onBatch = _ -> {};
   Consumer<CatalogRecord> onRecord = _ -> {};
   final Deque<ToPeer.Work> jobs = new ArrayDeque<>();
   final Map<String, Deque<ToPeer.Work>> jobsApart = new HashMap<>();
@@ -185,10 +186,18 @@ final class Rig implements Planner.Io {
   }
 
   <R> R call(Call<R> call) {
+    return call(call, 0);
+  }
+
+  /** Lets up to so much time pass for the answer. */
+  <R> R call(Call<R> call, long patienceMs) {
     var replies = new ArrayList<R>();
     var refusals = new ArrayList<TidemarkException>();
     offer(call, replies::add, refusals::add);
     settle();
+    for (long end = now + patienceMs; now < end && replies.isEmpty() && refusals.isEmpty(); ) {
+      pass(Timing.TICK_MS);
+    }
     if (!refusals.isEmpty()) {
       throw refusals.getFirst();
     }
@@ -283,6 +292,7 @@ final class Rig implements Planner.Io {
   @Override
   public void append(RecordBatch batch) {
     batch.records().forEach(onRecord);
+    onBatch.accept(batch);
     appended.add(batch);
   }
 
