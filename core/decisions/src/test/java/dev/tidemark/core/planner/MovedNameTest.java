@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -28,6 +30,9 @@ class MovedNameTest {
   private static final Call.Create CREATE =
       new Call.Create(new CollectionSpec(SHOP, 0, 1, 1, List.of(), Map.of()), 0);
 
+  /** A new leader holds some answers back until it has heard from its nodes. */
+  private static final long PATIENCE_MS = 10_000;
+
   private enum Kind {
     WRITE,
     PLAIN_WRITE,
@@ -51,10 +56,15 @@ class MovedNameTest {
     final String cell;
     final int number = ++numbers;
     final String key = "key-" + number;
-    final CallToken token = new CallToken(WriteToken.NONE);
+    CallToken token = new CallToken(WriteToken.NONE);
     final int begunIn = collections;
     final Call.Matched matched;
     final List<Integer> tookEffectIn = new ArrayList<>();
+
+    final Set<String> refusals = new LinkedHashSet<>();
+
+    /** Where a create was last told to go. */
+    Call.Home home;
 
     Errand(Kind kind, String cell) {
       this.kind = kind;
@@ -72,6 +82,7 @@ class MovedNameTest {
           judgeEffect();
         }
       } catch (TidemarkException refusal) {
+        refusals.add(refusal.code() + ": " + refusal.getMessage());
         if (!token.isGivenUp()) {
           var _ = catchThrowableOfType(TidemarkException.class, () -> token.renew(borne, refusal));
         }
@@ -97,23 +108,26 @@ class MovedNameTest {
 
     private boolean takesEffect(WriteToken borne) {
       boolean existed = service.has(SHOP);
-      Call.Home home = kind == Kind.CREATE ? service.bind(SHOP, cell) : null;
-      Rig rig = service.homeOf(SHOP);
+      // Under faults, a create may have been held up since it was given its home.
+      if (kind == Kind.CREATE && (home == null || service.faults == null || service.faults.nextBoolean())) {
+        home = service.bind(SHOP, cell);
+      }
+      Rig rig = kind == Kind.CREATE ? service.cell(home.cell()) : service.homeOf(SHOP);
       return switch (kind) {
         case WRITE, DELETE_BY_FILTER -> existed && !write(key, borne, matched).repeated();
         case PLAIN_WRITE -> existed && !writePlainly(key).repeated();
         case SET_QUOTA -> {
-          Long before = rig.status(SHOP).quotaBytes();
+          Long before = rig.call(new Call.Status(SHOP), PATIENCE_MS).quotaBytes();
           Long wanted = 100 * Rig.MB + number;
           var set = new Call.Guarded<>(new Call.SetQuota(SHOP, wanted), key, number, borne);
-          yield wanted.equals(rig.call(set).quotaBytes()) && !wanted.equals(before);
+          yield wanted.equals(rig.call(set, PATIENCE_MS).quotaBytes()) && !wanted.equals(before);
         }
         case DROP -> {
-          rig.call(new Call.Guarded<>(new Call.Drop(SHOP), key, number, borne));
+          rig.call(new Call.Guarded<>(new Call.Drop(SHOP), key, number, borne), PATIENCE_MS);
           yield existed && !service.has(SHOP);
         }
         case CREATE -> {
-          rig.call(new Call.Guarded<>(CREATE.at(home), key, number, borne));
+          rig.call(new Call.Guarded<>(CREATE.at(home), key, number, borne), PATIENCE_MS);
           yield !existed && service.has(SHOP);
         }
       };
@@ -124,10 +138,23 @@ class MovedNameTest {
       service.fence(SHOP, List.of(key));
     }
 
+    /** No attempt is on its way, so a call that has ended in doubt may begin again. */
+    private void persist() {
+      for (int tries = 0; tookEffectIn.isEmpty() && tries < 20; tries++) {
+        service.beat();
+        token = new CallToken(WriteToken.NONE);
+        attempt();
+        attempt();
+      }
+    }
+
     void carryOut() {
       attempt();
       attempt();
-      assertThat(tookEffectIn).as("the effects of a prompt %s", kind).hasSize(1);
+      if (service.faults != null) {
+        persist();
+      }
+      assertThat(tookEffectIn).as("the effects of a prompt %s, after %s", kind, refusals).hasSize(1);
     }
   }
 
@@ -178,19 +205,20 @@ class MovedNameTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
-  void noCallTakesEffectTwiceOrAfterItsFence(int cells, boolean restores) {
+  @CsvSource({"1, false, false", "1, true, false", "3, false, false", "3, true, false", "3, false, true", "3, true, true"})
+  void noCallTakesEffectTwiceOrAfterItsFence(int cells, boolean restores, boolean faults) {
     for (int seed = 0; seed < 40; seed++) {
       try {
-        play(new Random(seed), cells, restores);
+        play(new Random(seed), cells, restores, faults);
       } catch (AssertionError failure) {
         throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
       }
     }
   }
 
-  private void play(Random dice, int cells, boolean restores) {
+  private void play(Random dice, int cells, boolean restores, boolean faults) {
     service = new Service(dice.nextInt(3));
+    service.faults = faults ? dice : null;
     var errands = new ArrayList<Errand>();
     for (int step = 0; step < 100; step++) {
       String cell = Service.CELLS.get(dice.nextInt(cells));
@@ -207,7 +235,22 @@ class MovedNameTest {
       } else {
         recreateIn(cell);
       }
+      if (service.has(SHOP)) {
+        assertThat(service.holdersOf(SHOP)).as("the cells that have the collection").containsExactly(service.homeOf(SHOP));
+      }
     }
+  }
+
+  @Test
+  void aReportFromBeforeAMoveStopsNoCollection() {
+    recreateIn("east");
+    Runnable report = service.delayedReport("east");
+    recreateIn("west");
+    service.failOver("first");
+
+    report.run();
+
+    assertThat(service.bind(SHOP, "west").cell()).isEqualTo("west");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner;
 
+import java.util.Optional;
+import java.util.Random;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
@@ -27,6 +29,12 @@ final class Service {
 
   private final Map<String, Rig> rigs = new LinkedHashMap<>();
 
+  /** What the cells have said to each other, which may arrive again. */
+  private final List<Runnable> carried = new ArrayList<>();
+
+  /** Draws the faults of calls between cells, if they are to have any. */
+  Random faults;
+
   /** Each cell is {@code epochsApart} older than the one before it. */
   Service(int epochsApart) {
     for (String name : CELLS) {
@@ -48,13 +56,49 @@ final class Service {
     return rigs.get(name);
   }
 
-  private void beat() {
-    for (String name : CELLS.subList(1, CELLS.size())) {
-      CellReport report = cell(name).call(new Call.ReportCell(name, null, true));
-      Cells heard =
-          cell("first").call(new Call.Join(report.from(group(name)), BASE, group("first")));
-      cell(name).call(new Call.ReportCell(name, heard, false));
+  /** A new planner takes over, and knows only what was committed. */
+  void failOver(String cell) {
+    var rig = new Rig(cell(cell).log);
+    rig.files = cell(cell).files;
+    rig.addNodes(1, 1_000 * Rig.MB);
+    rigs.put(cell, rig);
+  }
+
+  /** Gives nothing if the cell's leader dies with the call in hand, before or after its commit. */
+  private <R> Optional<R> carry(String cell, Call<R> call) {
+    if (faults == null) {
+      return Optional.of(cell(cell).call(call));
     }
+    if (!carried.isEmpty() && faults.nextInt(4) == 0) {
+      carried.get(carried.size() - 1 - faults.nextInt(Math.min(20, carried.size()))).run();
+    }
+    Runnable unanswered =
+        () -> {
+          cell(cell).offer(call, _ -> {}, _ -> {});
+          cell(cell).settle();
+        };
+    carried.add(unanswered);
+    if (faults.nextInt(12) > 0) {
+      return Optional.of(cell(cell).call(call));
+    }
+    cell(cell).logStalls = faults.nextBoolean();
+    unanswered.run();
+    failOver(cell);
+    return Optional.empty();
+  }
+
+  void beat() {
+    for (String name : CELLS.subList(1, CELLS.size())) {
+      carry(name, new Call.ReportCell(name, null, true))
+          .flatMap(report -> carry("first", new Call.Join(report.from(group(name)), BASE, group("first"))))
+          .ifPresent(heard -> carry(name, new Call.ReportCell(name, heard, false)));
+    }
+  }
+
+  /** A cell's report as it is now, which arrives when it is run. */
+  Runnable delayedReport(String name) {
+    CellReport report = cell(name).call(new Call.ReportCell(name, null, true));
+    return () -> cell("first").call(new Call.Join(report.from(group(name)), BASE, group("first")));
   }
 
   private static Coordinators group(String cell) {
@@ -71,7 +115,10 @@ final class Service {
   Call.Home bind(String name, String wanted) {
     while (true) {
       try {
-        return cell("first").call(new Call.Bind(name, wanted, 0));
+        Optional<Call.Home> home = carry("first", new Call.Bind(name, wanted, 0));
+        if (home.isPresent()) {
+          return home.get();
+        }
       } catch (TidemarkException refusal) {
         if (refusal.code() != ErrorCode.BEHIND) {
           throw refusal;
@@ -86,7 +133,11 @@ final class Service {
   }
 
   boolean has(String name) {
-    return rigs.values().stream().anyMatch(rig -> rig.log.collection(name).isPresent());
+    return !holdersOf(name).isEmpty();
+  }
+
+  List<Rig> holdersOf(String name) {
+    return rigs.values().stream().filter(rig -> rig.log.collection(name).isPresent()).toList();
   }
 
   void fence(String name, List<String> keys) {
@@ -131,13 +182,27 @@ final class Service {
         cell);
   }
 
+  /** A late request for the name's old home fails a move, and the operator then tries again. */
+  private Call.Home bindDropped(String name, String cell) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return bind(name, cell);
+      } catch (TidemarkException refusal) {
+        if (faults == null || refusal.code() != ErrorCode.CONFLICT || tries == 20) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
   private RestoreStep.Progress take(RestoreStep step, String cell) {
     var replies = new ArrayList<RestoreStep.Progress>();
+    Call.Home home = bindDropped(step.collection(), cell);
     cell(cell)
         .planner
         .restore(
             step,
-            bind(step.collection(), cell),
+            home,
             BASE,
             new Responder<>() {
               @Override

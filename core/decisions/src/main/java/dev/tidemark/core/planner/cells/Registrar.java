@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.cells;
 
+import java.util.HashSet;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
@@ -51,6 +52,9 @@ public final class Registrar {
   private final NameMoves moves;
   private final Map<String, Room> rooms = new LinkedHashMap<>();
 
+  /** The cells whose names this planner has compared with the directory. */
+  private final Set<String> compared = new HashSet<>();
+
   /** The revision of the list that each cell last reported. */
   private final Map<String, Long> revisions = new LinkedHashMap<>();
 
@@ -99,9 +103,15 @@ public final class Registrar {
       sweep.sweep(report, namesIn(report));
     }
     // Each planner compares the names once, since release 0.4.0 could leave one in two cells.
-    if (isNew || !rooms.containsKey(id.name())) {
-      adopt(
-          report, Breaks.above(Math.max(report.floor(), planner.catalog().floor()), base), clashes);
+    if (isNew || !compared.contains(id.name())) {
+      // A report from before a name moved lists it wrongly, so the next is compared too
+      // (MovedNameTest).
+      boolean current = isNew || report.revision() >= cells.homesFrom();
+      adopt(report);
+      if (current) {
+        noteClashes(report, Breaks.above(Math.max(report.floor(), planner.catalog().floor()), base), clashes);
+        compared.add(id.name());
+      }
     }
     settle(report, clashes);
     if (moves.awaits(report)) {
@@ -192,22 +202,22 @@ public final class Registrar {
     }
   }
 
-  /** Takes in a cell's names, and notes those that have another home. */
-  private void adopt(CellReport report, long base, List<Cells.Clash> clashes) {
+  /** Takes in those of a cell's names that have no home. */
+  private void adopt(CellReport report) {
+    List<String> free = namesIn(report).stream().filter(name -> directory.home(name).isEmpty()).toList();
+    planner.record(new CatalogRecord.Bound(report.cell().name(), free));
+    membership.raiseFloor(report.floor());
+  }
+
+  private void noteClashes(CellReport report, long base, List<Cells.Clash> clashes) {
     String cell = report.cell().name();
-    List<String> names = namesIn(report);
-    var free = new ArrayList<String>();
-    for (String name : names) {
-      String home = directory.home(name).orElse(null);
-      if (home == null) {
-        free.add(name);
-      } else if (!home.equals(cell)
+    for (String name : namesIn(report)) {
+      String home = directory.home(name).orElseThrow();
+      if (!home.equals(cell)
           && clashes.stream().noneMatch(it -> it.name().equals(name) && it.involves(cell))) {
         clashes.add(new Cells.Clash(name, home, cell, base));
       }
     }
-    planner.record(new CatalogRecord.Bound(cell, free));
-    membership.raiseFloor(report.floor());
   }
 
   private static List<String> namesIn(CellReport report) {
@@ -278,6 +288,7 @@ public final class Registrar {
         cells.clashes(),
         cells.revision());
     rooms.remove(cell);
+    compared.remove(cell);
     return membership.cells();
   }
 
@@ -512,6 +523,7 @@ public final class Registrar {
       withdraw(gone.name(), _ -> true, clashes);
       planner.record(new CatalogRecord.Unbound(gone.name()));
       rooms.remove(gone.name());
+      compared.remove(gone.name());
     }
     set(
         List.copyOf(left),
