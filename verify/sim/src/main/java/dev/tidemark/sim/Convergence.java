@@ -34,6 +34,10 @@ final class Convergence {
   /** Ten minutes for an entry to grow old, and one for its flush. */
   private static final long FLUSH_MS = 660_000;
 
+  // Stated here apart from the planner's, whose status would agree with its own mistake.
+  private static final long FULL_TAIL_ROWS = 16_384;
+  private static final int LARGE_TAIL_SHARE = 20;
+
   private final Simulation sim;
 
   Convergence(Simulation sim) {
@@ -47,6 +51,7 @@ final class Convergence {
         FREE_MS,
         () -> {
           String reason = unsettled();
+          reason = reason != null ? reason : overdueFlush();
           return reason != null ? reason : unsettledByStatus();
         });
     boolean hadTails = unflushed() != null;
@@ -110,6 +115,24 @@ final class Convergence {
         .map(state -> state.spec().name() + " to flush its tail")
         .findFirst()
         .orElse(null);
+  }
+
+  /** Only a tail that is small, and that nothing waits for, may stay until it is old. */
+  private @Nullable String overdueFlush() {
+    return sim.log.catalog.collections().stream()
+        .filter(state -> !state.tail().entries().isEmpty() && isDueAtOnce(state))
+        .map(state -> state.spec().name() + " to flush a tail that is due")
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isDueAtOnce(CollectionState state) {
+    long rows = state.tail().all().rows();
+    long built = state.current().pieces().stream().mapToLong(piece -> piece.content().rowCount()).sum();
+    long awaited = Math.max(state.counters().orderedAt(), state.current().through());
+    return rows >= FULL_TAIL_ROWS
+        || rows * LARGE_TAIL_SHARE > built
+        || state.tail().entries().getFirst().change() <= awaited;
   }
 
   private boolean isDiscardedDraft(String name) {

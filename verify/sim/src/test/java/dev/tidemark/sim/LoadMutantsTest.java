@@ -33,6 +33,12 @@ class LoadMutantsTest {
     assertFails(mutant.run(Trials.RestartUnderLoad.class), "DEADLINE", "to catch up under load");
   }
 
+  @Test
+  void leavingALargeTailUntilItIsOld() throws Exception {
+    var mutant = new Mutant(folder, "planner/jobs/Flushes.java", "return rows > 0 ||", "return");
+    assertFails(mutant.run(Trials.TailSeeds.class), "DEADLINE", "to flush a tail that is due");
+  }
+
   /** A write is admitted into the room of the extra copies, and then never gets it. */
   @Test
   void keepingHotCopiesThatAreInTheWay() throws Exception {

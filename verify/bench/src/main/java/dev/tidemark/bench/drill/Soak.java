@@ -56,7 +56,7 @@ record Soak(int sampleSeconds, double growth) implements Drill {
       }
     }
     Tally tally = run.tally();
-    trends.conclude(tally, growth, 0);
+    trends.conclude(tally, growth);
     tally.figure("most that a node used beside its budget, MiB", mostBeside / MIB);
     tally.require(
         "nodes keep to their allowance", mostBeside <= ALLOWANCE_BYTES, Summary.bytes(mostBeside));

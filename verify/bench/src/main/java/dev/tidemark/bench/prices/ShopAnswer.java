@@ -3,6 +3,7 @@ package dev.tidemark.bench.prices;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.SearchResponse.Matched;
 import dev.tidemark.bench.check.Violation;
 import dev.tidemark.bench.check.Violation.Breach;
 import dev.tidemark.bench.workload.Dataset;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * An answer, cut down to what remains to be compared with the record of writes. Thousands may have
  * to wait for that while a failover holds acknowledgements up.
  *
- * @param loosened whether a query allowed typos or gave up words
+ * @param matched how far a query loosened
  */
 record ShopAnswer(
     Dataset dataset,
@@ -28,7 +29,7 @@ record ShopAnswer(
     long total,
     List<Listing> hits,
     List<FacetCount> categories,
-    boolean loosened) {
+    Matched matched) {
   /**
    * A query loosens only if fewer rows than this have all its words, or its filters leave none of
    * those.
@@ -50,16 +51,16 @@ record ShopAnswer(
             response.total(),
             response.hits().stream().map(hit -> Listing.read(hit, dataset)).toList(),
             response.facets().getOrDefault(Dataset.CATEGORY, List.of()),
-            search.typed() != null && response.matched() != SearchResponse.Matched.ALL_WORDS);
+            search.typed() == null ? Matched.ALL_WORDS : Objects.requireNonNullElse(response.matched(), Matched.ALL_WORDS));
     answer.checkPage();
     answer.checkOrder(response.hits());
     return answer;
   }
 
   private void checkPage() {
-    Predicate<Listing> hasWords = hasWords();
+    Predicate<Listing> mayMatch = mayMatch();
     for (Listing hit : hits) {
-      if (!search.admits(hit, dataset) || !(loosened || hasWords.test(hit))) {
+      if (!search.admits(hit, dataset) || !mayMatch.test(hit)) {
         throw new Violation(Breach.HIT, hit + " does not match");
       }
     }
@@ -104,28 +105,43 @@ record ShopAnswer(
   }
 
   /**
-   * Works the search out over every row, and compares the total, the facets and the page. Which
-   * rows a loosened query adds, and which score highest, is left to the engine's own tests.
+   * Works the search out over every row, and compares the total, the facets and the page. A loosened
+   * query's total is bounded from both sides. Its scores are left to the engine's own tests.
    */
   void checkAgainst(Stream<Listing> everyRow) {
-    List<Listing> withWords = everyRow.filter(hasWords()).toList();
+    List<Listing> possible = everyRow.filter(mayMatch()).toList();
+    List<Listing> withWords = loosened() ? possible.stream().filter(hasWords()).toList() : possible;
     List<Listing> matches = withWords.stream().filter(row -> search.admits(row, dataset)).toList();
-    if (loosened && withWords.size() >= ENOUGH_ROWS && !matches.isEmpty()) {
+    if (loosened() && withWords.size() >= ENOUGH_ROWS && !matches.isEmpty()) {
       throw new Violation(Breach.TOTAL, "loosened, though " + withWords.size() + " rows match");
     }
-    if (loosened ? total < matches.size() : total != matches.size()) {
-      throw new Violation(Breach.TOTAL, matches.size() + " rows match, not " + total);
+    long most = loosened() ? possible.stream().filter(row -> search.admits(row, dataset)).count() : matches.size();
+    if (total < matches.size() || total > most) {
+      throw new Violation(Breach.TOTAL, "%d to %d rows match, not %d".formatted(matches.size(), most, total));
     }
     if (search.facets() && !categories.equals(countByCategory(matches))) {
       throw new Violation(Breach.FACETS, categories + " should be " + countByCategory(matches));
     }
-    if (!loosened && search.order() != ShopSearch.Order.RELEVANCE) {
+    if (!loosened() && search.order() != ShopSearch.Order.RELEVANCE) {
       List<Listing> page =
           matches.stream().sorted(search.comparator()).limit(search.limit()).toList();
       if (!page.equals(hits)) {
         throw new Violation(Breach.MISSING_HIT, hits + " should be " + page);
       }
     }
+  }
+
+  private boolean loosened() {
+    return matched != Matched.ALL_WORDS;
+  }
+
+  private Predicate<Listing> mayMatch() {
+    TypedWords typed = search.typed();
+    if (typed == null || !loosened()) {
+      return hasWords();
+    }
+    Predicate<Product> matcher = typed.looseMatcher(dataset, matched == Matched.WITH_TYPOS);
+    return listing -> matcher.test(listing.product(dataset));
   }
 
   private Predicate<Listing> hasWords() {

@@ -1,5 +1,8 @@
 package dev.tidemark.bench.prices;
 
+import java.util.regex.Pattern;
+import java.util.HashMap;
+import java.util.StringJoiner;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Product;
 import dev.tidemark.bench.workload.Vocabulary;
@@ -48,6 +51,38 @@ record TypedWords(List<Integer> words, boolean unfinished) {
             && ((!unfinished && titleHas(product, formOf(words.getLast())))
                 || titleHas(product, begins)
                 || Arrays.stream(dataset.descriptionOf(product)).anyMatch(begins));
+  }
+
+  /**
+   * Tells the products that a loosened query could find, and a few more: those with a word whose
+   * beginning is within one typo of a typed word's singular.
+   */
+  Predicate<Product> looseMatcher(Dataset dataset, boolean needsEveryWord) {
+    String[] typed = text().split(" ", -1);
+    return IntStream.range(0, typed.length)
+        .mapToObj(
+            at -> {
+              String singular = Vocabulary.spell(2 * Vocabulary.stem(words.get(at)));
+              return hasNearly(typed[at].startsWith(singular) ? singular : typed[at], dataset);
+            })
+        .reduce(needsEveryWord ? Predicate::and : Predicate::or)
+        .orElseThrow();
+  }
+
+  private static Predicate<Product> hasNearly(String typed, Dataset dataset) {
+    var typos = new StringJoiner("|");
+    for (int at = 0; at < typed.length(); at++) {
+      String before = typed.substring(0, at);
+      typos.add(before + ".?" + typed.substring(at + 1)).add(before + "." + typed.substring(at));
+      if (at + 1 < typed.length()) {
+        typos.add(before + typed.charAt(at + 1) + typed.charAt(at) + typed.substring(at + 2));
+      }
+    }
+    Pattern pattern = Pattern.compile(typos.toString());
+    var known = new HashMap<Integer, Boolean>();
+    IntPredicate near =
+        word -> known.computeIfAbsent(word, _ -> pattern.matcher(Vocabulary.spell(word)).lookingAt());
+    return product -> titleHas(product, near) || Arrays.stream(dataset.descriptionOf(product)).anyMatch(near);
   }
 
   private static IntPredicate formOf(int word) {

@@ -1,5 +1,6 @@
 package dev.tidemark.bench.run;
 
+import java.util.Map;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.local.Role;
 import dev.tidemark.store.ArchiveStore;
@@ -30,13 +31,17 @@ public record GrowthWatch(
   /** What grew evenly from the start would gain a fifth between those quarters of ten minutes. */
   private static final double LATE_GROWTH = 1.1;
 
-  /**
-   * In MiB or threads, of which a busy worker had between 80 and 101. At 40 writes a second, a log
-   * went from 5 to 9 MiB between snapshots that were further apart than a quarter. At 15,000, four
-   * bytes for each write are more than this.
-   */
-  private static final double SLACK = 16;
+  /** A busy worker had between 80 and 101. */
+  private static final double THREAD_SLACK = 16;
 
+  /**
+   * At 40 writes a second, a log went from 5 to 9 MiB between snapshots that were further apart
+   * than a quarter. At 15,000, four bytes for each write are more than this.
+   */
+  private static final double LOG_SLACK_MIB = 16;
+
+  private static final String THREADS = "threads";
+  private static final String DISKS = "disks, MiB";
   private static final double MIB = 0x1p20;
 
   /** Returns once the schedule is over, and its findings are in the tally. */
@@ -56,15 +61,15 @@ public record GrowthWatch(
             ProcessWatch.bytesIn(dir.resolve("store").resolve(ArchiveStore.DATA)) / MIB;
         trends.add("store, MiB", ProcessWatch.bytesIn(dir.resolve("store")) / MIB - archive);
         if (outlastsKeys && second >= KEY_SECONDS) {
-          late.add("archive, MiB", archive);
+          late.add("archive, MiB", archive, LOG_SLACK_MIB);
         }
       }
       if (outlastsKeys && second >= KEY_SECONDS) {
         sample(Role.COORDINATOR, late);
       }
     }
-    trends.conclude(tally, GROWTH, SLACK);
-    late.conclude(tally, LATE_GROWTH, SLACK);
+    trends.conclude(tally, GROWTH);
+    late.conclude(tally, LATE_GROWTH);
   }
 
   private void sample(Role role, Trends trends) {
@@ -75,8 +80,8 @@ public record GrowthWatch(
             .filter(process -> watch.roleOf(process).equals(role.command()))
             .toList();
     var figures = new LinkedHashMap<String, ToDoubleFunction<ProcessHandle>>();
-    figures.put("threads", process -> ProcessWatch.threads(process.pid()));
-    figures.put("disks, MiB", process -> ProcessWatch.diskBytes(process) / MIB);
+    figures.put(THREADS, process -> ProcessWatch.threads(process.pid()));
+    figures.put(DISKS, process -> ProcessWatch.diskBytes(process) / MIB);
     if (role == Role.NODE) {
       figures.put("anonymous memory, MiB", process -> watch.sample(process).anonymousBytes() / MIB);
     } else {
@@ -85,13 +90,14 @@ public record GrowthWatch(
       figures.put("heaps, MiB", process -> Heaps.usedBytes(process.pid()) / MIB);
       figures.put("open files", process -> ProcessWatch.openFiles(process.pid()));
     }
+    Map<String, Double> slacks = Map.of(THREADS, THREAD_SLACK, DISKS, role == Role.COORDINATOR ? LOG_SLACK_MIB : 0);
     figures.forEach(
         (name, figure) -> {
           try {
             processes.stream()
                 .mapToDouble(figure)
                 .average()
-                .ifPresent(mean -> trends.add(role.command() + " " + name, mean));
+                .ifPresent(mean -> trends.add(role.command() + " " + name, mean, slacks.getOrDefault(name, 0.0)));
           } catch (IllegalStateException killedOrPaused) {
             // The trend has a gap.
           }

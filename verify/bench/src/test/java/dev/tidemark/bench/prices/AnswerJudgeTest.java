@@ -1,5 +1,6 @@
 package dev.tidemark.bench.prices;
 
+import dev.tidemark.bench.workload.Vocabulary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +136,24 @@ class AnswerJudgeTest {
     wrongIn(query, json -> json.put("total", json.path("total").asInt() - 1));
     assertThat(wrongIn(query, json -> json.put("matched", "with_typos")))
         .isEqualTo(Map.of("total", 2L));
+  }
+
+  @Test
+  void aLoosenedQueryMayCountOnlyRowsWithSimilarWords() {
+    var typed = new TypedWords(List.of(0, 9_998), false);
+    var query =
+        new ShopSearch("query", typed, List.of(), ShopSearch.Range.ALL, ShopSearch.Order.RELEVANCE, false);
+    SearchRequest ofFirstWord = query.request().query(Vocabulary.spell(0)).build();
+    ObjectNode right =
+        Json.MAPPER
+            .readValue(Json.write(server.search(ofFirstWord, server.newest())), ObjectNode.class)
+            .put("matched", "some_words");
+
+    assertThat(wrongIn(query, json -> json.setAll(right))).isEmpty();
+    assertThat(wrongIn(query, json -> json.setAll(right).put("total", DATASET.rows() - 1)))
+        .containsOnlyKeys("total");
+    assertThat(wrongIn(query, json -> json.setAll(right).put("matched", "with_typos")))
+        .containsOnlyKeys("total", "hit");
   }
 
   @Test

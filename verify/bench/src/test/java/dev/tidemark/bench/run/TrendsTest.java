@@ -14,19 +14,19 @@ class TrendsTest {
       trends.add("leaks", 100 + 50 * (sample % 17) + sample);
     }
     var tally = new Tally(_ -> {}, () -> {});
-    trends.conclude(tally, 1.2, 0);
+    trends.conclude(tally, 1.2);
     assertThat(tally.findings()).extracting(Guard::passed).containsExactly(true, false);
   }
 
   @Test
-  void theSlackHidesNoLeakOfFiles() {
+  void oneFiguresSlackHidesNoLeakOfAnother() {
     var trends = new Trends();
     for (int sample = 0; sample < 20; sample++) {
-      trends.add("disks, MiB", 20 + sample);
-      trends.add("open files", 20 + sample);
+      trends.add("disks, MiB", 20 + sample, 16);
+      trends.add("heaps, MiB", 20 + sample);
     }
     var tally = new Tally(_ -> {}, () -> {});
-    trends.conclude(tally, 1.2, 16);
+    trends.conclude(tally, 1.2);
     assertThat(tally.findings()).extracting(Guard::passed).containsExactly(true, false);
   }
 }

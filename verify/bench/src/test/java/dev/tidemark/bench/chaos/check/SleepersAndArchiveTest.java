@@ -1,0 +1,51 @@
+package dev.tidemark.bench.chaos.check;
+
+import static dev.tidemark.bench.chaos.check.Story.SHOP;
+import static dev.tidemark.bench.chaos.check.Story.us;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bench.chaos.history.Answer;
+import dev.tidemark.bench.chaos.history.Event;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SleepersAndArchiveTest {
+  @Test
+  void aRunInWhichNothingFellAsleepProvesNothing() {
+    var story = new Story();
+    story.events.add(new Event.OnDemand(SHOP));
+    story.events.add(new Event.Asleep(SHOP, us(2)));
+    assertThat(story.broken()).containsExactly(Rule.EVIDENCE);
+
+    story.events.add(new Event.Asleep(SHOP, us(8)));
+    assertThat(story.broken()).isEmpty();
+    assertThat(story.verdict().checked()).containsEntry("wakes", 2L);
+  }
+
+  @Test
+  void aRestoreMustSucceed() {
+    var story = new Story();
+    story.events.add(new Event.Restored(us(450), "the archive is damaged"));
+
+    assertThat(story.broken()).containsExactly(Rule.RESTORABLE);
+  }
+
+  @Test
+  void aRestoreMustBringBackEveryAcknowledgedBatch() {
+    Answer.Found[] early = Story.first().hits().toArray(Answer.Found[]::new);
+
+    assertThat(afterRestore(Story.answer(99, 20, Story.hit(0, 1), Story.hit(1, 2)))).isEmpty();
+    assertThat(afterRestore(Story.answer(99, 10, early))).contains(Rule.DEADLINE);
+    assertThat(afterRestore(Story.answer(99, 20, early))).containsExactly(Rule.WHOLE_VERSION);
+  }
+
+  private static Set<Rule> afterRestore(Answer answer) {
+    var story = new Story();
+    story.events.add(new Event.Restored(us(450), null));
+    story.events.add(new Event.Calm(Set.of(SHOP), us(450), us(500)));
+    story.events.add(Story.status(460, answer.version(), answer.through(), Set.of("b")));
+    story.events.add(Story.nodes(460, 40));
+    story.events.add(new Event.Search(SHOP, Event.Caller.AUDIT, Story.ALL, 0, 0, Story.ok(461), answer));
+    return story.broken();
+  }
+}
