@@ -1,5 +1,6 @@
 package dev.tidemark.bench.chaos.check;
 
+import java.util.HashSet;
 import java.util.stream.Collectors;
 import java.util.Set;
 import dev.tidemark.bench.chaos.history.Event;
@@ -20,21 +21,23 @@ final class RefusalCheck {
   private final Findings findings;
   private final List<Outage> outages;
 
-  private final List<Event.Fault> forces;
+  private final List<Event.Forced> forces;
   private final Set<String> onDemand;
 
   /** By collection, how many of its drafts a forced start has cost. */
   private final Map<String, Integer> lostDrafts = new HashMap<>();
+
+  /** By path, when the first attempt was sent to make its latest draft. */
+  private final Map<String, Long> begunUs = new HashMap<>();
+
+  private final Set<String> beginning = new HashSet<>();
 
   RefusalCheck(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
     this.outages = history.all(Outage.class);
     this.onDemand = history.all(Event.OnDemand.class).stream().map(Event.OnDemand::collection).collect(Collectors.toSet());
-    this.forces =
-        history.all(Event.Fault.class).stream()
-            .filter(fault -> fault.what().startsWith(Event.Fault.FORCED))
-            .toList();
+    this.forces = history.all(Event.Forced.class);
   }
 
   void check() {
@@ -43,11 +46,29 @@ final class RefusalCheck {
         case Search search -> checkSearch(search);
         case Save save when !(save.altered() && save.exchange().status() == 409) ->
             checkKind("a save to " + save.collection(), save.exchange());
-        case Operation operation when !isCostOfAForce(operation) ->
-            checkKind(operation.what(), operation.exchange());
+        case Operation operation -> checkOperation(operation);
         default -> {}
       }
     }
+  }
+
+  private void checkOperation(Operation operation) {
+    if (operation.what().matches("PUT .*/drafts/[^/]*")) {
+      String draft = draftOf(operation);
+      if (beginning.add(draft)) {
+        begunUs.put(draft, operation.exchange().sentUs());
+      }
+      if (operation.exchange().succeeded()) {
+        beginning.remove(draft);
+      }
+    }
+    if (!isCostOfAForce(operation)) {
+      checkKind(operation.what(), operation.exchange());
+    }
+  }
+
+  private static String draftOf(Operation operation) {
+    return operation.what().replaceFirst("\\S+ (.*/drafts/[^/]*).*", "$1");
   }
 
   /**
@@ -57,8 +78,9 @@ final class RefusalCheck {
   private boolean isCostOfAForce(Operation operation) {
     Exchange exchange = operation.exchange();
     return exchange.refusedAsBeforeAForce()
+        && forces.stream().anyMatch(force -> force.fromUs() < exchange.doneUs() && force.untilUs() > begunUs.getOrDefault(draftOf(operation), 0L))
         && lostDrafts.merge(operation.what().replaceFirst("/drafts/.*", ""), 1, Integer::sum)
-            <= forces.stream().filter(force -> force.timeUs() < exchange.doneUs()).count();
+            <= forces.stream().filter(force -> force.fromUs() < exchange.doneUs()).count();
   }
 
   private void checkSearch(Search search) {

@@ -149,9 +149,12 @@ final class Machines {
         if (front.isReady(emptied.url().toString())) {
           blank.set(false);
         } else if (asksForForce(emptied)) {
-          String what = Event.Fault.FORCED + emptied.id();
-          recorder.record(new Event.Fault(recorder.nowUs(), what, false));
-          cluster.giveUpDisk(emptied);
+          long fromUs = recorder.nowUs();
+          try {
+            cluster.giveUpDisk(emptied);
+          } finally {
+            recorder.record(new Event.Forced(emptied.id(), fromUs, recorder.nowUs()));
+          }
         }
         Thread.sleep(OPERATOR_PACE);
       }

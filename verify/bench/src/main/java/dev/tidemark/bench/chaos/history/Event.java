@@ -113,10 +113,10 @@ public sealed interface Event {
   record Operation(String what, Exchange exchange) implements Event {}
 
   /** A fault began or ended. */
-  record Fault(long timeUs, String what, boolean begins) implements Event {
-    /** How the text begins if the coordinators were forced to go on. */
-    public static final String FORCED = "an operator gives up the disk of ";
-  }
+  record Fault(long timeUs, String what, boolean begins) implements Event {}
+
+  /** An operator gave up a coordinator's disk, which forces the others to go on. */
+  record Forced(String process, long fromUs, long untilUs) implements Event {}
 
   /** Every coordinator was down, and nothing else was wrong. */
   record Outage(long fromUs, long untilUs) implements Event {}

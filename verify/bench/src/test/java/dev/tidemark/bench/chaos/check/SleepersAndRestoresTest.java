@@ -1,5 +1,8 @@
 package dev.tidemark.bench.chaos.check;
 
+import dev.tidemark.bench.chaos.history.Exchange;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tidemark.bench.chaos.check.Story.SHOP;
 import static dev.tidemark.bench.chaos.check.Story.us;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +12,7 @@ import dev.tidemark.bench.chaos.history.Event;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class SleepersAndArchiveTest {
+class SleepersAndRestoresTest {
   @Test
   void aRunInWhichNothingFellAsleepProvesNothing() {
     var story = new Story();
@@ -37,6 +40,19 @@ class SleepersAndArchiveTest {
     assertThat(afterRestore(Story.answer(99, 20, Story.hit(0, 1), Story.hit(1, 2)))).isEmpty();
     assertThat(afterRestore(Story.answer(99, 10, early))).contains(Rule.DEADLINE);
     assertThat(afterRestore(Story.answer(99, 20, early))).containsExactly(Rule.WHOLE_VERSION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, false", "55, true", "70, false"})
+  void aForceExcusesOnlyTheDraftThatWasOpen(long second, boolean excused) {
+    var story = new Story();
+    String draft = "/v1/collections/shop/drafts/d";
+    String why = "conflict: it began before a restore or forced start";
+    story.events.add(new Event.Operation("PUT " + draft, Story.ok(50)));
+    story.events.add(new Event.Operation("POST " + draft + "/publish", new Exchange("n1", us(60), us(61), 409, false, why)));
+    story.events.add(new Event.Forced("c1", us(second), us(second + 1)));
+
+    assertThat(story.broken().isEmpty()).isEqualTo(excused);
   }
 
   private static Set<Rule> afterRestore(Answer answer) {
