@@ -823,7 +823,7 @@ A model that wrote none of these read each difference. It ran the earlier forms 
 
 ## Restored for TEST-2
 
-`CopyHistoryTest` has 8 seeds again, where it had 6. The first 16 passed in one run. [TEST-2](bugs/TEST-2.md) and [TEST-3](bugs/TEST-3.md) list what is left.
+`CopyHistoryTest` has 8 seeds again, where it had 6. The first 16 passed in one run. [TEST-2](bugs/TEST-2.md) and [TEST-3](bugs/TEST-3.md) have the rest.
 
 ## The fixes after 367849ef
 
@@ -838,11 +838,25 @@ Models that tested those fixes, and had not written them, read these changes.
 | `FetcherTest`, `PartsOfObjectsTest` | Stricter, and as strict. |
 | `OwnEngineTest` lets the node drop a damaged file first. | It has the same checks, but a run may now miss the path through a restart. |
 | `TotalLinesTest` and `ExportsTest` follow [IMPORT-4](bugs/IMPORT-4.md). | **Looser:** four inputs had been replaced by easier ones. They are back. |
-| Chaos excused a draft's 409 anywhere in a run with a force. | **Too loose.** Each force now excuses one later refusal in a collection. Nobody else has read that mend. |
+| Chaos excused a draft's 409 anywhere in a run with a force. | **Too loose.** Each force now excuses one later refusal in a collection. |
 
 `CoordinatorGroupTest.aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost` now also takes the archive's index away, since the group would otherwise [get those writes back](catching-up-from-the-archive.md). `LostDisksTest` waits for the archive before it kills every process. The first has the same checks and the second has more. Nobody else has read either change.
 
-Nor has anyone else read this one. Seed 730 of `simulate --tails` gave a wrong answer, since the simulated engine dropped a delete from a cut where the real one keeps it for a draft. It now follows `BuildRules.keepsDeletes` as the real one does. The checks are the same, and seeds 730 to 1,729 pass.
+Seed 730 of `simulate --tails` gave a wrong answer, since the simulated engine dropped a delete from a cut where the real one keeps it for a draft. It now follows `BuildRules.keepsDeletes` as the real one does. The checks are the same, and seeds 730 to 1,729 pass.
+
+### A second reading
+
+A model that wrote none of these compared each with its earlier form, and with the product's code or manual.
+
+| change | verdict |
+| --- | --- |
+| The simulated engine's `keepsDeletes` (cc8511c6) | As strict. It has the condition of `TailRows.leavesNoTrace`, and takes the flag from the job as `RowMerge` does, so a planner that fails to set it still loses the delete. |
+| The simulated client seeks the rows of its deletes after `over_quota` too (d76a2542). | As strict. `RevisedDeletes` does so for the same two codes, and there is still only one more attempt. |
+| The reference model wants 409 for a restored draft without `expect_saved`. | As strict: it requires the refusal, and does not merely allow it. It has no rule for the 409 of a restored draft that was written again. |
+| The mend of `TotalLinesTest` and `ExportsTest` (7d95eb11) | As strict. All ten inputs that eb6ce702 took out are tested. Each must now stop the import, as [IMPORT-4](bugs/IMPORT-4.md) decided, and lose no line with `--format csv`. |
+| The mend of chaos's `RefusalCheck` (86d99e9c) | **Still looser.** A force that cost nothing excused the refusal of any later draft. It must now have run while that draft was open. |
+
+That reader wrote this last mend, and the changes of [TEST-2](bugs/TEST-2.md) and [TEST-3](bugs/TEST-3.md). Nobody else has read those.
 
 ## The model's break
 

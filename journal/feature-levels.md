@@ -8,7 +8,7 @@ Every upgrade up to 0.6.0 stopped the whole cluster, because two releases refuse
 
 It is Kafka's, with one number. `FeatureLevels.SUPPORTED` is a release's range, and the catalog holds the cluster's level. Everything in 0.6.0 is level 1.
 
-- **Raising it.** The leader checks every seat of its roster, every registered node and every connected worker, and then records `LevelRaised`. With cells, the node that takes the call first checks them all, since cells call each other. A new cluster takes its release's highest level, unless it [replaces one that has lost its disks](bugs/RESTORE-12.md).
+- **Raising it.** The leader checks every seat of its roster, every registered node and every connected worker, and then records `LevelRaised`, which ends its log entry. With cells, the node that takes the call first checks them all, since cells call each other. A new cluster takes its release's highest level, unless it [replaces one that has lost its disks](bugs/RESTORE-12.md).
 - **Learning it.** Hellos carry the level, and a process says hello again before its first frame under a higher one. So whoever reads a message of the new level already knows of that level, whichever link it came by. A process adopts only its own cell's.
 - **Refusing.** A connection ends if the two ranges do not overlap, or either side's level is outside the other's range. A coordinator also stops when its own log passes its range.
 

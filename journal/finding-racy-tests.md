@@ -24,7 +24,7 @@ Each test class ran in a JVM of its own, on a machine that had two to nine times
 | `StrangersTest`'s outage | delayed frames, once | The product, by reading. The first node to give up a silent leader took itself for cut off, since its peers had yet to. They now vouch only for a leader that they heard in the last 3 s. No test fails every time without that. |
 | `OldCopyTest`'s blocked notes | load alone | The test. A slow process wrote the dead coordinator's last note after the obstacle had gone. With notes delayed by 0.9 s, two cases failed before the mend and none after it. |
 | `TraceTest`'s slow network | a shaken run, though it needs no shake | The test. The upload was the longest stage. We believe that a stamp was due, whose answers took the same slow way. |
-| `RollingUpgradeTest`'s old coordinators | load alone, once | They stopped at an unknown record, and not with the message about the level. By reading, the test's next release had put both in one log entry. It now waits for the level's commit, as a real release should. Nothing in the product enforces that. |
+| `RollingUpgradeTest`'s old coordinators | load alone, once | They stopped at an unknown record, and not with the message about the level. By reading, the test's next release had put both in one log entry. The product now [keeps them apart](bugs/TEST-2.md). |
 | Two tests of the Python client | delayed frames | The tests. They needed a real cluster's answer within 1 and 2 s. |
 | The console's new leader | load and delayed frames | The test. It needed every node to report within 1.5 s. |
 
