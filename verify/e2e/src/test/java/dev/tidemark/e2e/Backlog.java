@@ -1,13 +1,11 @@
 package dev.tidemark.e2e;
 
-import java.util.Map;
-import java.util.Set;
-import dev.tidemark.wire.FaultPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
+import dev.tidemark.wire.FaultPlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.awaitility.core.ConditionTimeoutException;
 
 /**
@@ -43,7 +43,8 @@ final class Backlog {
     untilCaught(cluster, () -> Revised.awaitHealth(cluster), trial);
   }
 
-  static void untilCaught(LocalCluster cluster, Runnable awaitHealth, Trial trial) throws IOException {
+  static void untilCaught(LocalCluster cluster, Runnable awaitHealth, Trial trial)
+      throws IOException {
     for (int count = 1; !trial.caught("-" + count + "-"); count++) {
       assertThat(count).as("trials that caught no write").isLessThan(MAX_TRIALS);
       cluster.processes().forEach(LocalProcess::resume);

@@ -1,6 +1,5 @@
 package dev.tidemark.e2e;
 
-import dev.tidemark.wire.FaultPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.Headers;
@@ -9,6 +8,7 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.wire.FaultPlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

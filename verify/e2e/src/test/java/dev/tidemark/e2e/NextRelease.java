@@ -125,7 +125,9 @@ final class NextRelease {
     edit(
         "core.planner.Planner",
         "void tick\\(\\) \\{",
-        "$0 if (state.catalog().level() >= " + LEVEL + ") state.record(new CatalogRecord.Novelty());");
+        "$0 if (state.catalog().level() >= "
+            + LEVEL
+            + ") state.record(new CatalogRecord.Novelty());");
   }
 
   /** Rows objects get a format number that this release refuses. */

@@ -1,6 +1,5 @@
 package dev.tidemark.e2e;
 
-import dev.tidemark.wire.FaultPlan;
 import static dev.tidemark.e2e.Revised.COLLECTIONS;
 import static dev.tidemark.e2e.Revised.assertAllAt;
 import static dev.tidemark.e2e.Revised.path;
@@ -16,6 +15,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import dev.tidemark.wire.FaultPlan;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +38,13 @@ class RecreatedCollectionTest {
 
   @BeforeAll
   static void start() {
-    cluster = Clusters.named("recreated-collection").cells(2).nodes(2).workers(2).faultHooks(true).start();
+    cluster =
+        Clusters.named("recreated-collection")
+            .cells(2)
+            .nodes(2)
+            .workers(2)
+            .faultHooks(true)
+            .start();
     healthy = http("n1");
     Revised.createCollections(healthy);
   }

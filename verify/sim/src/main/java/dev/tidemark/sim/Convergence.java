@@ -128,7 +128,8 @@ final class Convergence {
 
   private static boolean isDueAtOnce(CollectionState state) {
     long rows = state.tail().all().rows();
-    long built = state.current().pieces().stream().mapToLong(piece -> piece.content().rowCount()).sum();
+    long built =
+        state.current().pieces().stream().mapToLong(piece -> piece.content().rowCount()).sum();
     long awaited = Math.max(state.counters().orderedAt(), state.current().through());
     return rows >= FULL_TAIL_ROWS
         || rows * LARGE_TAIL_SHARE > built

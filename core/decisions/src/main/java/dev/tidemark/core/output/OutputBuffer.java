@@ -205,7 +205,8 @@ public final class OutputBuffer {
   private void append(List<CatalogRecord> batch, List<Runnable> waiting) {
     long position = committedPosition + inFlight.size();
     inFlight.add(waiting);
-    io.append(new RecordBatch(position, position == firstPosition ? RecordBatch.ANY_TERM : term, batch));
+    io.append(
+        new RecordBatch(position, position == firstPosition ? RecordBatch.ANY_TERM : term, batch));
   }
 
   /** The oldest batch in flight has been applied and accepted. */

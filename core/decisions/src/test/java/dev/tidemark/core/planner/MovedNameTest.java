@@ -1,7 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -15,9 +13,11 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +109,8 @@ class MovedNameTest {
     private boolean takesEffect(WriteToken borne) {
       boolean existed = service.has(SHOP);
       // Under faults, a create may have been held up since it was given its home.
-      if (kind == Kind.CREATE && (home == null || service.faults == null || service.faults.nextBoolean())) {
+      if (kind == Kind.CREATE
+          && (home == null || service.faults == null || service.faults.nextBoolean())) {
         home = service.bind(SHOP, cell);
       }
       Rig rig = kind == Kind.CREATE ? service.cell(home.cell()) : service.homeOf(SHOP);
@@ -154,7 +155,9 @@ class MovedNameTest {
       if (service.faults != null) {
         persist();
       }
-      assertThat(tookEffectIn).as("the effects of a prompt %s, after %s", kind, refusals).hasSize(1);
+      assertThat(tookEffectIn)
+          .as("the effects of a prompt %s, after %s", kind, refusals)
+          .hasSize(1);
     }
   }
 
@@ -205,7 +208,14 @@ class MovedNameTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false, false", "1, true, false", "3, false, false", "3, true, false", "3, false, true", "3, true, true"})
+  @CsvSource({
+    "1, false, false",
+    "1, true, false",
+    "3, false, false",
+    "3, true, false",
+    "3, false, true",
+    "3, true, true"
+  })
   void noCallTakesEffectTwiceOrAfterItsFence(int cells, boolean restores, boolean faults) {
     for (int seed = 0; seed < 40; seed++) {
       try {
@@ -236,7 +246,9 @@ class MovedNameTest {
         recreateIn(cell);
       }
       if (service.has(SHOP)) {
-        assertThat(service.holdersOf(SHOP)).as("the cells that have the collection").containsExactly(service.homeOf(SHOP));
+        assertThat(service.holdersOf(SHOP))
+            .as("the cells that have the collection")
+            .containsExactly(service.homeOf(SHOP));
       }
     }
   }

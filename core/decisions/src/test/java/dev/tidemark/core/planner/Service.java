@@ -1,7 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.Optional;
-import java.util.Random;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
@@ -12,7 +10,6 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.CellReport;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
@@ -21,6 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 
 /** Three cells' planners, with what their heartbeats, nodes and commands carry between them. */
 final class Service {
@@ -90,7 +89,9 @@ final class Service {
   void beat() {
     for (String name : CELLS.subList(1, CELLS.size())) {
       carry(name, new Call.ReportCell(name, null, true))
-          .flatMap(report -> carry("first", new Call.Join(report.from(group(name)), BASE, group("first"))))
+          .flatMap(
+              report ->
+                  carry("first", new Call.Join(report.from(group(name)), BASE, group("first"))))
           .ifPresent(heard -> carry(name, new Call.ReportCell(name, heard, false)));
     }
   }

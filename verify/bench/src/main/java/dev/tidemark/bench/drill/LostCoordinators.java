@@ -6,13 +6,8 @@ import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.run.Clock;
 import dev.tidemark.bench.run.Parallel;
 import dev.tidemark.bench.run.Run;
-import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 

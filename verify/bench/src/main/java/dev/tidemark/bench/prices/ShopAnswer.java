@@ -51,7 +51,9 @@ record ShopAnswer(
             response.total(),
             response.hits().stream().map(hit -> Listing.read(hit, dataset)).toList(),
             response.facets().getOrDefault(Dataset.CATEGORY, List.of()),
-            search.typed() == null ? Matched.ALL_WORDS : Objects.requireNonNullElse(response.matched(), Matched.ALL_WORDS));
+            search.typed() == null
+                ? Matched.ALL_WORDS
+                : Objects.requireNonNullElse(response.matched(), Matched.ALL_WORDS));
     answer.checkPage();
     answer.checkOrder(response.hits());
     return answer;
@@ -105,8 +107,9 @@ record ShopAnswer(
   }
 
   /**
-   * Works the search out over every row, and compares the total, the facets and the page. A loosened
-   * query's total is bounded from both sides. Its scores are left to the engine's own tests.
+   * Works the search out over every row, and compares the total, the facets and the page. A
+   * loosened query's total is bounded from both sides. Its scores are left to the engine's own
+   * tests.
    */
   void checkAgainst(Stream<Listing> everyRow) {
     List<Listing> possible = everyRow.filter(mayMatch()).toList();
@@ -115,9 +118,13 @@ record ShopAnswer(
     if (loosened() && withWords.size() >= ENOUGH_ROWS && !matches.isEmpty()) {
       throw new Violation(Breach.TOTAL, "loosened, though " + withWords.size() + " rows match");
     }
-    long most = loosened() ? possible.stream().filter(row -> search.admits(row, dataset)).count() : matches.size();
+    long most =
+        loosened()
+            ? possible.stream().filter(row -> search.admits(row, dataset)).count()
+            : matches.size();
     if (total < matches.size() || total > most) {
-      throw new Violation(Breach.TOTAL, "%d to %d rows match, not %d".formatted(matches.size(), most, total));
+      throw new Violation(
+          Breach.TOTAL, "%d to %d rows match, not %d".formatted(matches.size(), most, total));
     }
     if (search.facets() && !categories.equals(countByCategory(matches))) {
       throw new Violation(Breach.FACETS, categories + " should be " + countByCategory(matches));

@@ -1,16 +1,16 @@
 package dev.tidemark.bench.prices;
 
-import java.util.regex.Pattern;
-import java.util.HashMap;
-import java.util.StringJoiner;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Product;
 import dev.tidemark.bench.workload.Vocabulary;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -81,8 +81,10 @@ record TypedWords(List<Integer> words, boolean unfinished) {
     Pattern pattern = Pattern.compile(typos.toString());
     var known = new HashMap<Integer, Boolean>();
     IntPredicate near =
-        word -> known.computeIfAbsent(word, _ -> pattern.matcher(Vocabulary.spell(word)).lookingAt());
-    return product -> titleHas(product, near) || Arrays.stream(dataset.descriptionOf(product)).anyMatch(near);
+        word ->
+            known.computeIfAbsent(word, _ -> pattern.matcher(Vocabulary.spell(word)).lookingAt());
+    return product ->
+        titleHas(product, near) || Arrays.stream(dataset.descriptionOf(product)).anyMatch(near);
   }
 
   private static IntPredicate formOf(int word) {

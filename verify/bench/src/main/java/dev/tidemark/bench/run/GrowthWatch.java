@@ -1,12 +1,12 @@
 package dev.tidemark.bench.run;
 
-import java.util.Map;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.local.Role;
 import dev.tidemark.store.ArchiveStore;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -90,14 +90,18 @@ public record GrowthWatch(
       figures.put("heaps, MiB", process -> Heaps.usedBytes(process.pid()) / MIB);
       figures.put("open files", process -> ProcessWatch.openFiles(process.pid()));
     }
-    Map<String, Double> slacks = Map.of(THREADS, THREAD_SLACK, DISKS, role == Role.COORDINATOR ? LOG_SLACK_MIB : 0);
+    Map<String, Double> slacks =
+        Map.of(THREADS, THREAD_SLACK, DISKS, role == Role.COORDINATOR ? LOG_SLACK_MIB : 0);
     figures.forEach(
         (name, figure) -> {
           try {
             processes.stream()
                 .mapToDouble(figure)
                 .average()
-                .ifPresent(mean -> trends.add(role.command() + " " + name, mean, slacks.getOrDefault(name, 0.0)));
+                .ifPresent(
+                    mean ->
+                        trends.add(
+                            role.command() + " " + name, mean, slacks.getOrDefault(name, 0.0)));
           } catch (IllegalStateException killedOrPaused) {
             // The trend has a gap.
           }

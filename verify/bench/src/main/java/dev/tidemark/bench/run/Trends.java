@@ -1,9 +1,9 @@
 package dev.tidemark.bench.run;
 
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,8 @@ public final class Trends {
   }
 
   /**
-   * Requires each one's last quarter to be at most {@code growth} times its second, plus the
-   * slack that it was added with.
+   * Requires each one's last quarter to be at most {@code growth} times its second, plus the slack
+   * that it was added with.
    */
   public void conclude(Tally tally, double growth) {
     byName.forEach(

@@ -1,6 +1,5 @@
 package dev.tidemark.bench.prices;
 
-import dev.tidemark.bench.workload.Vocabulary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.bench.check.Auditor;
 import dev.tidemark.bench.check.Auditor.Depth;
 import dev.tidemark.bench.workload.Dataset;
+import dev.tidemark.bench.workload.Vocabulary;
 import dev.tidemark.bench.workload.Workloads;
 import dev.tidemark.model.status.Target;
 import java.util.ArrayList;
@@ -142,7 +142,8 @@ class AnswerJudgeTest {
   void aLoosenedQueryMayCountOnlyRowsWithSimilarWords() {
     var typed = new TypedWords(List.of(0, 9_998), false);
     var query =
-        new ShopSearch("query", typed, List.of(), ShopSearch.Range.ALL, ShopSearch.Order.RELEVANCE, false);
+        new ShopSearch(
+            "query", typed, List.of(), ShopSearch.Range.ALL, ShopSearch.Order.RELEVANCE, false);
     SearchRequest ofFirstWord = query.request().query(Vocabulary.spell(0)).build();
     ObjectNode right =
         Json.MAPPER

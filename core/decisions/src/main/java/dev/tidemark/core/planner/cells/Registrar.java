@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.cells;
 
-import java.util.HashSet;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
@@ -18,6 +17,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ForgottenCell;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,7 +109,10 @@ public final class Registrar {
       boolean current = isNew || report.revision() >= cells.homesFrom();
       adopt(report);
       if (current) {
-        noteClashes(report, Breaks.above(Math.max(report.floor(), planner.catalog().floor()), base), clashes);
+        noteClashes(
+            report,
+            Breaks.above(Math.max(report.floor(), planner.catalog().floor()), base),
+            clashes);
         compared.add(id.name());
       }
     }
@@ -204,7 +207,8 @@ public final class Registrar {
 
   /** Takes in those of a cell's names that have no home. */
   private void adopt(CellReport report) {
-    List<String> free = namesIn(report).stream().filter(name -> directory.home(name).isEmpty()).toList();
+    List<String> free =
+        namesIn(report).stream().filter(name -> directory.home(name).isEmpty()).toList();
     planner.record(new CatalogRecord.Bound(report.cell().name(), free));
     membership.raiseFloor(report.floor());
   }

@@ -1,12 +1,12 @@
 package dev.tidemark.bench.chaos.check;
 
-import dev.tidemark.bench.chaos.history.Event.Restored;
 import dev.tidemark.bench.chaos.check.Trace.Answered;
 import dev.tidemark.bench.chaos.history.Answer;
 import dev.tidemark.bench.chaos.history.Event.Caller;
 import dev.tidemark.bench.chaos.history.Event.Calm;
 import dev.tidemark.bench.chaos.history.Event.Nodes;
 import dev.tidemark.bench.chaos.history.Event.Repair;
+import dev.tidemark.bench.chaos.history.Event.Restored;
 import dev.tidemark.bench.chaos.history.Event.Status;
 import dev.tidemark.bench.chaos.history.Exchange;
 import dev.tidemark.bench.chaos.history.History;

@@ -1,8 +1,5 @@
 package dev.tidemark.bench.chaos.check;
 
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Event.Caller;
 import dev.tidemark.bench.chaos.history.Event.Operation;
@@ -12,8 +9,11 @@ import dev.tidemark.bench.chaos.history.Event.Search;
 import dev.tidemark.bench.chaos.history.Exchange;
 import dev.tidemark.bench.chaos.history.History;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks that each refusal was of a kind that is promised, at a time when one may be. */
 final class RefusalCheck {
@@ -36,7 +36,10 @@ final class RefusalCheck {
     this.history = history;
     this.findings = findings;
     this.outages = history.all(Outage.class);
-    this.onDemand = history.all(Event.OnDemand.class).stream().map(Event.OnDemand::collection).collect(Collectors.toSet());
+    this.onDemand =
+        history.all(Event.OnDemand.class).stream()
+            .map(Event.OnDemand::collection)
+            .collect(Collectors.toSet());
     this.forces = history.all(Event.Forced.class);
   }
 
@@ -78,7 +81,11 @@ final class RefusalCheck {
   private boolean isCostOfAForce(Operation operation) {
     Exchange exchange = operation.exchange();
     return exchange.refusedAsBeforeAForce()
-        && forces.stream().anyMatch(force -> force.fromUs() < exchange.doneUs() && force.untilUs() > begunUs.getOrDefault(draftOf(operation), 0L))
+        && forces.stream()
+            .anyMatch(
+                force ->
+                    force.fromUs() < exchange.doneUs()
+                        && force.untilUs() > begunUs.getOrDefault(draftOf(operation), 0L))
         && lostDrafts.merge(operation.what().replaceFirst("/drafts/.*", ""), 1, Integer::sum)
             <= forces.stream().filter(force -> force.fromUs() < exchange.doneUs()).count();
   }
@@ -91,7 +98,10 @@ final class RefusalCheck {
     if (search.caller() == Caller.AUDIT && !exchange.succeeded()) {
       findings.breach(Rule.DEADLINE, exchange.doneUs(), "a settled cluster refused " + search);
     }
-    if (search.minVersion() > 0 && search.minChange() == 0 && isInOutage(exchange) && !onDemand.contains(search.collection())) {
+    if (search.minVersion() > 0
+        && search.minChange() == 0
+        && isInOutage(exchange)
+        && !onDemand.contains(search.collection())) {
       findings.count("searches with every coordinator down");
       // The newest version may have reached only some entries. The Java client must find one.
       boolean excused = search.caller() == Caller.PLAIN && exchange.refusedAs("behind");

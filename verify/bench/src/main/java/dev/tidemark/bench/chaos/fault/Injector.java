@@ -109,7 +109,13 @@ final class Injector {
               "log_sync_ms",
               pick(dice, List.of(50.0, 800.0, 60_000.0)),
               oneOrAll(dice, cluster.processes(Role.COORDINATOR)));
-      case LEFT_BEHIND, OUTAGE, LOST_ROWS, LOST_INDEX, LONG_PAUSE, REUSED_ADDRESS, LOST_COORDINATORS ->
+      case LEFT_BEHIND,
+          OUTAGE,
+          LOST_ROWS,
+          LOST_INDEX,
+          LONG_PAUSE,
+          REUSED_ADDRESS,
+          LOST_COORDINATORS ->
           throw new IllegalArgumentException(kind + " goes alone");
     };
   }

@@ -1,6 +1,5 @@
 package dev.tidemark.bench.chaos.fault;
 
-import java.util.concurrent.TimeoutException;
 import dev.tidemark.bench.chaos.fault.Machines.Disk;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Recorder;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -73,7 +73,9 @@ public final class Nemesis {
     this.injector = new Injector(cluster, machines, this::leaderOf);
     for (FaultKind kind : new TreeSet<>(kinds)) {
       overlapping.addAll(Collections.nCopies(kind.weight, kind));
-      if (kind.weight == 0 && kind != FaultKind.LEFT_BEHIND && kind != FaultKind.LOST_COORDINATORS) {
+      if (kind.weight == 0
+          && kind != FaultKind.LEFT_BEHIND
+          && kind != FaultKind.LOST_COORDINATORS) {
         openings.add(kind);
       }
     }

@@ -1,7 +1,5 @@
 package dev.tidemark.bench.chaos.load;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Rows;
 import dev.tidemark.bench.conformance.Samples;
@@ -23,6 +21,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All the clients of a run. Searches go on throughout, and writes and operations go in rounds. */

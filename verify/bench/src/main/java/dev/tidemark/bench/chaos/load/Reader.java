@@ -90,7 +90,8 @@ final class Reader implements AutoCloseable {
 
   /** Whether one search was answered. */
   boolean wake(Shelf shelf) {
-    return send(shelf, Caller.PLAIN, front.anyNode(), Ask.CENSUS, request(Ask.CENSUS).build()).isPresent();
+    return send(shelf, Caller.PLAIN, front.anyNode(), Ask.CENSUS, request(Ask.CENSUS).build())
+        .isPresent();
   }
 
   /** Asks every node for a count, and reads every row once. */

@@ -117,7 +117,11 @@ public final class Watcher {
 
   /** Whether status says that the archive lacks nothing. */
   public boolean isArchived() {
-    return front.get("/v1/cluster").as(ClusterStatus.class).filter(cluster -> cluster.archiveLagMs() == 0).isPresent();
+    return front
+        .get("/v1/cluster")
+        .as(ClusterStatus.class)
+        .filter(cluster -> cluster.archiveLagMs() == 0)
+        .isPresent();
   }
 
   private Status gist(Exchange exchange, CollectionStatus status) {

@@ -1,16 +1,16 @@
 package dev.tidemark.bench.chaos.check;
 
-import dev.tidemark.bench.chaos.history.Exchange;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tidemark.bench.chaos.check.Story.SHOP;
 import static dev.tidemark.bench.chaos.check.Story.us;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bench.chaos.history.Answer;
 import dev.tidemark.bench.chaos.history.Event;
+import dev.tidemark.bench.chaos.history.Exchange;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SleepersAndRestoresTest {
   @Test
@@ -49,7 +49,9 @@ class SleepersAndRestoresTest {
     String draft = "/v1/collections/shop/drafts/d";
     String why = "conflict: it began before a restore or forced start";
     story.events.add(new Event.Operation("PUT " + draft, Story.ok(50)));
-    story.events.add(new Event.Operation("POST " + draft + "/publish", new Exchange("n1", us(60), us(61), 409, false, why)));
+    story.events.add(
+        new Event.Operation(
+            "POST " + draft + "/publish", new Exchange("n1", us(60), us(61), 409, false, why)));
     story.events.add(new Event.Forced("c1", us(second), us(second + 1)));
 
     assertThat(story.broken().isEmpty()).isEqualTo(excused);
@@ -61,7 +63,8 @@ class SleepersAndRestoresTest {
     story.events.add(new Event.Calm(Set.of(SHOP), us(450), us(500)));
     story.events.add(Story.status(460, answer.version(), answer.through(), Set.of("b")));
     story.events.add(Story.nodes(460, 40));
-    story.events.add(new Event.Search(SHOP, Event.Caller.AUDIT, Story.ALL, 0, 0, Story.ok(461), answer));
+    story.events.add(
+        new Event.Search(SHOP, Event.Caller.AUDIT, Story.ALL, 0, 0, Story.ok(461), answer));
     return story.broken();
   }
 }
