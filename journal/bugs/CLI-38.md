@@ -9,6 +9,7 @@
 **Fix.** `TotalLines` adds up each column, which is evidence however the rows are saved. The first fixes left a line out if [enough signs agreed](IMPORT-4.md). But `soma,30.75` under 10.25 and 20.50 has all the signs and may be a product, so no threshold is right. A line with an id is now left out only if `--total` names it. Otherwise the import stops at:
 
 - a known label as the id, with a sum or with no words of its own;
+- a sum of several numbers whose id has such a label as a word, as in `Total EUR`, which a tester found missing;
 - a sum of several numbers under another label, if it is the last line with numbers, unless it has all the rows' words, an id like theirs and a sum of one or two digits;
 - such a sum further up, if it lacks the rows' words, and its id or its three digits set it apart.
 

@@ -29,3 +29,9 @@ Epochs still stood while no coordinator led, or the leader was paused, so the sa
 **The limit.** A clock that shows none of the outage, because it was set back or stood still, leaves the cluster with the inputs of a prompt retry.
 
 **Test.** `EpochsTest.aKeyThatAnOutageHasKeptAliveIsNotTakenForARepeat` and `shortOutagesAddUp` replace the test that asked for the epochs to jump. On real processes, with a lone coordinator killed for 23 epochs, the job got 200 before the fix and 410 after it.
+
+## After a move
+
+A tester found the write ignored again if the collection was moved after the outage, since its receipts took only their age in epochs along. Those that the dates show to be past a retry's ten minutes now stay behind (`aRestoredCollectionLeavesSuchAKeyBehind`).
+
+**Still open,** with no test. The dates do not move with the receipts. So a key that is moved within its 21 minutes, after a shorter outage, outlasts them by that outage. And in a cell that has just had an outage, a moved key's plain retry can get 410 within its ten minutes. The cure to try is to carry the source's dates along.

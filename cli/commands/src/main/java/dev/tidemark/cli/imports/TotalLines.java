@@ -4,6 +4,7 @@ import dev.tidemark.api.Checks;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ final class TotalLines {
           totalt,summa,i alt,yhteensä,razem,celkem,összesen,toplam,итого,всего,合計,合计,総計,总计,합계
           """
               .split("[,\n]"));
+
+  private static final Pattern NOT_LETTERS = Pattern.compile("\\P{L}+");
 
   /** Sums with fewer digits than this, such as 5 + 5 = 10, come about by chance. */
   private static final int TELLING_DIGITS = 3;
@@ -113,6 +116,12 @@ final class TotalLines {
 
   private Verdict judge(List<String> cells, int labelAt) {
     boolean hasId = !isEmpty(cells, idAt);
+    if (hasId
+        && hasLabelAsAWord(cells.get(idAt))
+        && !saysHowItApplies(cells)
+        && signsOf(cells, idAt).terms() > 1) {
+      return Verdict.UNCLEAR;
+    }
     if ((labelAt < 0 && !(hasId && mayBeLabel(cells.get(idAt).strip())))
         || saysHowItApplies(cells)) {
       return Verdict.ROW;
@@ -212,6 +221,10 @@ final class TotalLines {
       first++;
     }
     return first != idAt && endsInLabel(cells.get(first)) ? first : -1;
+  }
+
+  private static boolean hasLabelAsAWord(String id) {
+    return NOT_LETTERS.splitAsStream(id).anyMatch(TotalLines::isLabel);
   }
 
   private static boolean endsInLabel(String cell) {

@@ -52,6 +52,16 @@ public final class EpochDates {
   }
 
   /**
+   * The least age of a receipt if outages count, up to the latest date. An epoch takes receipts for
+   * at most {@link Catalog#OPEN_EPOCHS} times its length.
+   */
+  long withOutages(int age, long lengthMs) {
+    List<Long> since = dates.stream().limit(age + 1L).filter(date -> date != UNDATED).toList();
+    long passed = since.isEmpty() ? 0 : (since.getFirst() - since.getLast()) / lengthMs;
+    return Math.max(age, passed - Catalog.OPEN_EPOCHS);
+  }
+
+  /**
    * How many epochs' time has passed since the epoch of this age began. One without a date counts
    * from the next that has one.
    */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -103,26 +104,35 @@ public final class InheritedKeys {
    *
    * @param epochsSince how many upload epochs' time has passed since the image was taken
    */
-  public static List<Legacy> of(CatalogImage source, CollectionState state, long epochsSince) {
+  public static List<Legacy> of(
+      CatalogImage source, CollectionState state, long epochsSince, long epochMs) {
     var receipts = new Receipts(source.receipts());
     long id = state.spec().id();
 
     int since = Math.clamp(epochsSince, 0, Receipts.KEPT_EPOCHS);
+    // One that an outage has kept past a retry's time would pass for young in its new catalog.
+    IntPredicate isRecent =
+        age ->
+            age + since <= Receipts.RECENT_EPOCHS
+                && receipts.dates().withOutages(age, epochMs) <= Math.max(age, Catalog.OPEN_EPOCHS);
     return Stream.concat(
             Stream.of(Map.entry(id, receipts.allInTable())),
             receipts.inherited().tablesOf(id).entrySet().stream())
-        .map(each -> new Legacy(each.getKey(), () -> possiblyOf(state, each.getValue(), since)))
+        .map(
+            each ->
+                new Legacy(
+                    each.getKey(), () -> possiblyOf(state, each.getValue(), since, isRecent)))
         .toList();
   }
 
   /** A switch's receipts have its family as their digest, and a writer's floor has none. */
   private static Stream<AgedReceipt> possiblyOf(
-      CollectionState state, ReceiptTable table, int since) {
+      CollectionState state, ReceiptTable table, int since, IntPredicate isRecent) {
     long ofSwitches = Receipts.family(state.spec().name());
     long last = state.counters().change();
     return table
         .recent(digest -> digest != CallRules.OF_FILE)
-        .filter(it -> it.age() + since <= Receipts.RECENT_EPOCHS)
+        .filter(it -> isRecent.test(it.age()))
         .filter(it -> it.change() <= last || it.digest() == ofSwitches || it.digest() == 0)
         .map(it -> new AgedReceipt(it.key(), it.digest(), it.change(), it.age() + since));
   }

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.InheritedKeys;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
@@ -76,6 +77,19 @@ class EpochsTest {
   }
 
   @Test
+  void aRestoredCollectionLeavesSuchAKeyBehind() {
+    rig.addNodes(1, 100 * Rig.MB);
+    rig.create("shop", 1, 1);
+    write("nightly", rig.log.token());
+    failOverAfter(23 * EPOCH_MS);
+    long recent = write("order-7", rig.log.token()).change();
+
+    assertThat(InheritedKeys.of(rig.log.image(), rig.state("shop"), 0, EPOCH_MS))
+        .flatMap(keys -> keys.receipts().get().map(receipt -> receipt.change()).toList())
+        .containsExactly(recent);
+  }
+
+  @Test
   void shortOutagesAddUp() {
     rig.addNodes(1, 100 * Rig.MB);
     rig.create("shop", 1, 1);
@@ -99,7 +113,7 @@ class EpochsTest {
           rig.planner.setTimeOfDay(NOON_MS + nowMs);
           rig.settle();
         });
-    var write = new Call.Write(key, 1, token, null, null, false);
+    var write = new Call.Write(key, 7, token, null, null, false);
     return rig.call(
         Call.Submit.of(
             rig.state("shop").newestSpec(), List.of(write), rig.seal("shop", 1_000), false));

@@ -163,7 +163,7 @@ final class Service {
     SavedCollection saved = SavedCollection.of(backup, name).orElseThrow();
     RestoreStep.Progress lease = take(new RestoreStep.Begin(name), cell);
     long id = lease.id();
-    for (InheritedKeys.Legacy each : InheritedKeys.of(backup, saved.state(), epochsSince)) {
+    for (InheritedKeys.Legacy each : InheritedKeys.of(backup, saved.state(), epochsSince, 60_000)) {
       var keys =
           new CatalogRecord.KeysInherited(id, each.formerId(), each.receipts().get().toList());
       take(new RestoreStep.Inherit(name, keys, keys.receipts().size()), cell);

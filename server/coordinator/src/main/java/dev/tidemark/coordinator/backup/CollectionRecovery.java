@@ -88,7 +88,7 @@ public record CollectionRecovery(
       source.requireUndamaged(Transfers.run(files, objects -> copy(objects, names)));
       if (lease.epochMs() > 0) {
         long epochs = (System.currentTimeMillis() - takenAtMs) / lease.epochMs();
-        InheritedKeys.of(image, saved.state(), epochs)
+        InheritedKeys.of(image, saved.state(), epochs, lease.epochMs())
             .forEach(each -> inherit(name, lease.id(), each));
       }
     }
