@@ -532,17 +532,22 @@ public final class CoordinatorProcess implements AutoCloseable {
       if (owed == 0 && !roster.skips().isOwed()) {
         return term;
       }
-      breaking = owed > 0 ? log.append(Format.encode(new LogEntry.Forced(owed))) : resume(term);
+      // After a break the catalog would pass for later than the archive, whatever it lacks.
+      boolean resumes = owed == 0 || (roster.skips().isOwed() && catchesUp());
+      breaking = resumes ? resume(term) : log.append(Format.encode(new LogEntry.Forced(owed)));
       var _ = breaking.whenComplete((_, _) -> inbox.wake());
       return 0;
     }
 
     /** A lone coordinator's directory is checked by its first look in the store. */
+    private boolean catchesUp() {
+      return !roster.isAlone() && hasStore() && replica.level() >= FeatureLevels.SECOND;
+    }
+
     private CompletableFuture<?> resume(long term) {
       SkipOrders owed = roster.skips();
-      boolean checks = !roster.isAlone() && hasStore() && replica.level() >= FeatureLevels.SECOND;
       CompletableFuture<Boolean> jumped =
-          checks
+          catchesUp()
               ? catchUp
                   .run(term)
                   .thenCompose(goesOn -> goesOn ? skip() : CompletableFuture.completedFuture(false))

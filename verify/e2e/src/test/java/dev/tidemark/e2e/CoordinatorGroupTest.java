@@ -227,6 +227,28 @@ class CoordinatorGroupTest {
     writer.writeAndFindAll();
   }
 
+  @Test
+  void soDoesOneThatIsForced() {
+    List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+    group.forEach(LocalProcess::kill);
+    group.forEach(member -> member.saveDisk(dir.resolve(member.id())));
+    group.forEach(LocalProcess::start);
+    writer.writeAndFindAll();
+    awaitArchive();
+
+    cluster.killAll();
+    group.forEach(member -> member.restoreDisk(dir.resolve(member.id())));
+    LocalProcess emptied = cluster.process("c3");
+    emptied.wipe();
+    cluster.processes().forEach(LocalProcess::start);
+    Eventually.holds(() -> assertThat(cluster.giveUpDisk(emptied)).isTrue());
+    cluster.processes().forEach(LocalProcess::awaitReady);
+
+    assertThat(writer.client.search(Writer.COLLECTION, Writer.everyRow().build()).hits())
+        .extracting(Hit::id)
+        .containsExactlyInAnyOrder("r1", "r2");
+  }
+
   private void awaitArchive() {
     var http = new Http(cluster.url());
     Eventually.holds(
