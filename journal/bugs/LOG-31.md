@@ -13,3 +13,5 @@
 **A second fix.** An old node can answer for about half a second after the new cluster's first collection, and for any time if it is cut off. After a restore that breaks no promise: its answer is exact for the old version that it names, and a client that has seen a restored version gets `behind`. But a collection that was *created* counted from 1, so an old node would answer a search for its version with the old rows. Coordinators that know of a lost cluster now skip their numbers to the time of day before their first collection. `LostDisksTest.versionedSearchesGoOnUntilTheNewClusterHasACollection` requires that, and failed without the skip.
 
 **Cost.** Such a cluster's numbers have 15 digits.
+
+**A third fix.** A model that tested the second found that a create which came before the first look in the store skipped nothing, so an old node answered for the new collection's version. A create now waits for that look, and skips unless it has shown that no other cluster was there. A new cluster whose store does not answer within 3 s therefore starts with numbers of 15 digits. `LostDisksTest.aCollectionThatIsCreatedBeforeTheStoreAnswersReusesNoNumbers` failed before.

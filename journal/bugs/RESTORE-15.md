@@ -15,3 +15,5 @@
 **A second fix.** If every process had restarted, nobody called the coordinators, and they answered 404. So did calls other than searches. But the store knows: it has another cluster's claim and archive. `FormerTenant` looks for those, and `AwaitedRestore` turns the 404 of any call about a collection into a 503. `LostDisksTest.noSearchGetsAFinal404ThoughEveryProcessHasRestarted` was expected to fail.
 
 **Its cost.** Each empty coordinator lists the claims once, and a new cluster gives 503 in place of 404 until its store has answered. One that is begun on an old cluster's store gives 503 until it has a collection, or the old claim is deleted. It needs feature level 2, which a new cluster has.
+
+**A regression.** A model that tested this fix found that a refused write kept its node from ever creating that collection. The node's fence of the write got the 503 too. Fences are now answered as before, and `LostDisksTest` creates a name after a refused write to it.

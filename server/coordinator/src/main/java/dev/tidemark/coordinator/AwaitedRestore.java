@@ -46,12 +46,17 @@ record AwaitedRestore(
    * yet to hear of this cluster, and would answer a search for a new version with its own rows.
    */
   <R> CompletableFuture<R> create(Supplier<CompletableFuture<R>> call) {
-    if (!replica.hasHadCollections()
-        && !replica.hasJumped()
-        && (peers.hasStrangers() || formerTenant.isFound())) {
-      var _ = roster.orderSkip();
+    if (replica.hasHadCollections() || replica.hasJumped()) {
+      return call.get();
     }
-    return call.get();
+    return sign()
+        .thenCompose(
+            sign -> {
+              if (sign.isPresent() && !replica.hasHadCollections() && !replica.hasJumped()) {
+                var _ = roster.orderSkip();
+              }
+              return call.get();
+            });
   }
 
   private CompletableFuture<Optional<String>> sign() {

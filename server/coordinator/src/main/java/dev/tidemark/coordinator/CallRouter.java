@@ -111,6 +111,8 @@ record CallRouter(
       case Call.Replacing replacing ->
           Predecessors.clearWayFor(replacing, inbox::call, wire).thenCompose(_ -> inbox.call(call));
       case Call.Create _ -> restore.create(() -> inbox.call(call));
+      // It holds though it gets 404. Its node would repeat a 503 for ever, and hold a create back.
+      case Call.Fence _ -> inbox.call(call);
       case Call.Wake _, Call.LookUp _, Call.Locate _, Call.Admit _, Call.Append _, Call.About _ ->
           restore.find(() -> inbox.call(call));
       default -> inbox.call(call);

@@ -1,4 +1,7 @@
 package dev.tidemark.e2e;
+import java.util.Set;
+import java.util.Map;
+import dev.tidemark.wire.FaultPlan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -34,8 +37,32 @@ class LostDisksTest {
       assertThat(http.post(SHOP + "/rows", "{\"id\": \"a\"}").status()).isEqualTo(503);
       assertThat(http.get(SHOP).status()).isEqualTo(503);
 
+      assertThat(http.post(SHOP + "2/rows", "{\"id\": \"a\"}").status()).isEqualTo(503);
       Eventually.holds(() -> http.put(SHOP + "2", "{\"fields\": {}}").ok());
       assertThat(http.get(SHOP).status()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void aCollectionThatIsCreatedBeforeTheStoreAnswersReusesNoNumbers() {
+    try (LocalCluster cluster = Clusters.named("lost-disks-blind").nodes(1).faultHooks(true).start()) {
+      var http = new Http(cluster.process("n1").url());
+      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+      http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok();
+      long old = Revised.read(() -> http.post(SHOP + "/search", VERSIONED)).get("version").asLong();
+
+      cluster.processes().forEach(LocalProcess::kill);
+      cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
+      var noStore = new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of());
+      cluster.processes().forEach(process -> process.setFaults(noStore));
+      cluster.processes().forEach(LocalProcess::start);
+      Eventually.holds(
+          () ->
+              assertThatCode(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok())
+                  .doesNotThrowAnyException());
+
+      assertThat(Revised.read(() -> http.get(SHOP)).at("/current/version").asLong())
+          .isGreaterThan(old);
     }
   }
 

@@ -47,10 +47,6 @@ public final class FormerTenant {
     looked.complete(true);
   }
 
-  public boolean isFound() {
-    return sighting == Sighting.FOUND;
-  }
-
   /** It waits a little for the first look. */
   public CompletableFuture<Sighting> sighting() {
     return looked
