@@ -21,4 +21,19 @@
 
 **Test.** `HangUpTest` keeps the first call's loop busy while the second arrives, for seven pairs of calls. All seven fail without the poll, two with fences kept by name, and one without the delete's wait. `ForwardedWriteTest` has the last two gaps. The nodes of all tests and of chaos now have at least two loops on any machine, and the HTTP tests' server has four.
 
-**Limit.** A node can wait only for a hang-up that has reached it. One that the network delivers after the next write is like [a write that a proxy holds up](CALL-9.md).
+## A hang-up that comes late
+
+A node can wait only for a hang-up that has reached it. The rest was recorded as impossible to fix, like [a write that a proxy holds up](CALL-9.md). A second model checked that argument, and **part of it fell**. In CALL-9 the older write arrives last. Here the node has it first, and lacks only the news that it was given up. Saving the two in their order of arrival is right whether it was or not. That also covers a proxy that passes a write on at once, and keeps its connection open after its caller has gone.
+
+**Fix.** `PlainWriteOrder` makes a write without a token wait for the node's unanswered ones that share an id with it. A delete by filter or a rollback waits for all of its collection's. A repeat with the same key does not wait, and nor does a caller with tokens, which fences.
+
+| also weighed | why not |
+| --- | --- |
+| Fence the older write when a newer one overtakes it. | Beside a feed of prices, no large write would ever be saved. |
+| Have writes wait for an unanswered delete by filter, publish, rollback or drop too. | Those can be slow and name no rows, so each would stop the collection's plain writes for as long. |
+
+**Cost.** Through one node, a row gets one plain write for each commit. A small plain write waits for a large one that has its row, and gets 429 after 10 s. A node reads the ids of plain writes that overlap in time, and keeps four bytes for each.
+
+**Test.** `PlainWriteOrderTest`.
+
+**Limit.** The newer write may go to another node. If the first node is paused with the older write unread, the second has the inputs of a run in which there is none, and must save its own. When the first wakes, it has those of a write that was sent later. `andSoDoesOneThroughAnotherNode` is expected to fail. A late call other than a write of rows is not put in order either.

@@ -52,3 +52,5 @@ A model that had not written it checked it for 0.6.0. **It stands**, and [the ma
 | Refuse a plain write if another was saved between its head and its body. | It would pass the test, which stages the delay so, but not stop a proxy that holds the head too. Beside any stream of writes, no upload would ever be saved. |
 | Go by a `Date` header, or one that the proxy adds. | `curl` sends none, and it would rest on the caller's clock. A caller who can add a header can add a token. |
 | Require a key. | A key that was never repeated or fenced says nothing of its age. |
+
+A third model checked it by comparing the two runs again, and it stands for a write that reaches the node last. It did not cover a proxy that passes the write on in time and only withholds the hang-up. On one node, [that is now fixed](CALL-21.md#a-hang-up-that-comes-late).

@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import dev.tidemark.api.Json;
+import dev.tidemark.api.LineIds;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.time.Duration;
@@ -16,9 +16,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
  * Makes each change of a collection's rows wait for the client's earlier asynchronous writes of
@@ -45,19 +42,7 @@ final class WriteOrder {
   /** The ids that JSON Lines name, or {@link #ANY_ROW} if they cannot be read. */
   static Set<String> idsIn(byte[] jsonLines) {
     var ids = new HashSet<String>();
-    try (JsonParser lines = Json.MAPPER.createParser(jsonLines)) {
-      while (lines.nextToken() == JsonToken.START_OBJECT) {
-        for (String key = lines.nextName(); key != null; key = lines.nextName()) {
-          if (lines.nextToken() == JsonToken.VALUE_STRING && key.equals("id")) {
-            ids.add(lines.getString());
-          }
-          lines.skipChildren();
-        }
-      }
-      return lines.hasCurrentToken() ? ANY_ROW : ids;
-    } catch (JacksonException _) {
-      return ANY_ROW;
-    }
+    return LineIds.read(jsonLines, ids::add) ? ids : ANY_ROW;
   }
 
   /**

@@ -59,6 +59,7 @@ final class Endpoints {
   private final Overview overview;
   private final FilteredDeletes deletes;
   private final KeylessWrites keys = new KeylessWrites();
+  private final PlainWriteOrder order = new PlainWriteOrder();
 
   Endpoints(HttpService service, Metrics metrics) {
     this.service = service;
@@ -69,7 +70,9 @@ final class Endpoints {
 
   List<Endpoint> all() {
     List<Endpoint> own = withoutDrafts();
-    return Stream.concat(own.stream(), new DraftEndpoints(service).all(own).stream()).toList();
+    return Stream.concat(own.stream(), new DraftEndpoints(service).all(own).stream())
+        .map(order::applyTo)
+        .toList();
   }
 
   private List<Endpoint> withoutDrafts() {

@@ -1,0 +1,134 @@
+package dev.tidemark.node.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.tidemark.api.LineIds;
+import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes on writes without a token in the order in which they came, if they share a row. Their
+ * caller may have given the earlier one up unseen, since a proxy keeps its connection open or its
+ * hang-up is late. If that one were overtaken, it would undo the newer ({@code
+ * PlainWriteOrderTest}). A caller with tokens fences what it gives up, and so need not wait.
+ */
+final class PlainWriteOrder {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
+  /** These may undo any row, so they wait for all earlier writes. */
+  private static final Set<String> OF_ANY_ROW =
+      Set.of("delete_rows", "draft_delete_rows", "rollback");
+
+  /** A draft's writes count as its collection's. */
+  private record Place(String collection, long number) {}
+
+  private final NavigableMap<Place, Write> unanswered =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparing(Place::collection).thenComparingLong(Place::number));
+  private final AtomicLong arrivals = new AtomicLong();
+
+  Endpoint applyTo(Endpoint call) {
+    return call.takesRows() || OF_ANY_ROW.contains(call.name())
+        ? new Endpoint(
+            call.name(),
+            call.method(),
+            call.path(),
+            call.access(),
+            request -> handle(call, request))
+        : call;
+  }
+
+  private CompletableFuture<Reply> handle(Endpoint call, Request request) {
+    if (request.writeToken() != null) {
+      return call.handler().apply(request);
+    }
+    var place = new Place(DraftName.owner(request.collection()), arrivals.incrementAndGet());
+    if (!call.takesRows()) {
+      return turn(place, null, request).thenCompose(call.handler());
+    }
+    var write = new Write(request);
+    unanswered.put(place, write);
+    return turn(place, write, request)
+        .thenCompose(call.handler())
+        .whenComplete(
+            (_, _) -> {
+              unanswered.remove(place);
+              write.answered.complete(true);
+            });
+  }
+
+  /** Completes on the request's own event loop. */
+  private CompletableFuture<Request> turn(Place place, @Nullable Write own, Request request) {
+    var earlier = unanswered.subMap(new Place(place.collection(), 0), true, place, false);
+    return earlier.isEmpty()
+        ? CompletableFuture.completedFuture(request)
+        : CompletableFuture.runAsync(
+                () -> await(earlier.descendingMap().values(), own), Thread::startVirtualThread)
+            .thenApplyAsync(_ -> request, request.origin().caller().channel().eventLoop());
+  }
+
+  private void await(Iterable<Write> earlier, @Nullable Write own) {
+    long deadline = System.nanoTime() + LONGEST_WAIT.toNanos();
+    for (Write other : earlier) {
+      if (other.holdsUp(own) && !other.isAnsweredBy(deadline)) {
+        throw new TidemarkException(
+            ErrorCode.OVERLOADED, "earlier writes of these rows are still under way on this node");
+      }
+    }
+  }
+
+  private static final class Write {
+    final CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    private final @Nullable String key;
+    private final byte[] body;
+
+    /** Sorted, and read only once another call overlaps this. A collision costs only a wait. */
+    private int @Nullable [] idHashes;
+
+    Write(Request request) {
+      key = request.idempotencyKey();
+      body = request.body();
+    }
+
+    /** Null stands for a call about any row. A repeat of this very write may overtake it. */
+    boolean holdsUp(@Nullable Write later) {
+      if (later == null) {
+        return idHashes().length > 0;
+      }
+      return (key == null || !key.equals(later.key)) && intersect(idHashes(), later.idHashes());
+    }
+
+    boolean isAnsweredBy(long deadline) {
+      return answered
+          .copy()
+          .completeOnTimeout(false, deadline - System.nanoTime(), NANOSECONDS)
+          .join();
+    }
+
+    private synchronized int[] idHashes() {
+      if (idHashes == null) {
+        IntStream.Builder hashes = IntStream.builder();
+        var _ = LineIds.read(body, id -> hashes.add(id.hashCode()));
+        idHashes = hashes.build().sorted().toArray();
+      }
+      return idHashes;
+    }
+
+    private static boolean intersect(int[] some, int[] others) {
+      return some.length > others.length
+          ? intersect(others, some)
+          : Arrays.stream(some).anyMatch(hash -> Arrays.binarySearch(others, hash) >= 0);
+    }
+  }
+}
