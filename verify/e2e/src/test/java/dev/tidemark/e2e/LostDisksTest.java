@@ -1,7 +1,4 @@
 package dev.tidemark.e2e;
-import java.util.Set;
-import java.util.Map;
-import dev.tidemark.wire.FaultPlan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -9,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import dev.tidemark.wire.FaultPlan;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +45,8 @@ class LostDisksTest {
 
   @Test
   void aCollectionThatIsCreatedBeforeTheStoreAnswersReusesNoNumbers() {
-    try (LocalCluster cluster = Clusters.named("lost-disks-blind").nodes(1).faultHooks(true).start()) {
+    try (LocalCluster cluster =
+        Clusters.named("lost-disks-blind").nodes(1).faultHooks(true).start()) {
       var http = new Http(cluster.process("n1").url());
       http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
       http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok();
