@@ -55,7 +55,8 @@ public final class Restore {
         state.sources(),
         state.tail(),
         state.ageOffset(),
-        state.furthest());
+        state.furthest(),
+        state.backedUp());
   }
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
@@ -173,7 +174,8 @@ public final class Restore {
         state.sources(),
         state.tail(),
         state.ageOffset(),
-        state.furthest());
+        state.furthest(),
+        state.backedUp());
   }
 
   static long highest(CatalogImage image) {
