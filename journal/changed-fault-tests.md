@@ -861,5 +861,3 @@ That reader wrote this last mend, and the changes of [TEST-2](bugs/TEST-2.md) an
 ## The model's break
 
 Seed 5 of `ModelTest`'s run through a break failed. The end of an earlier fault had restarted the coordinators before the harness replaced their catalog, so a planner of the lost history ran on. The harness now stops them again at that moment. Its faults, seeds and checks are the same.
-
-Nor these. The test of [FEED-17](bugs/FEED-17.md) set a position by hand, and now uses a real broker's older disk. `CollectionFeedTest` expects an ordered replay where it expected a hold ([FEED-18](bugs/FEED-18.md)). The test of [MOVE-7](bugs/MOVE-7.md) expects the drop's refusal, and backs up again. `RegistrarTest`'s cells are at feature level 2, since names no longer move below it.

@@ -104,10 +104,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
         - $ref: '#/components/parameters/write_token'
-      requestBody:
-        content:
-          application/json:
-            schema: {$ref: '#/components/schemas/DropRequest'}
       responses:
         '200': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
@@ -1094,10 +1090,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
         - $ref: '#/components/parameters/write_token'
-      requestBody:
-        content:
-          application/json:
-            schema: {$ref: '#/components/schemas/DropRequest'}
       responses:
         '200': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
@@ -2544,15 +2536,6 @@ components:
         workers: {type: integer}
         collections: {type: integer}
 
-    DropRequest:
-      type: object
-      additionalProperties: false
-      properties:
-        discard_changes:
-          type: boolean
-          default: false
-          description: >-
-            Without it, a collection that was backed up by itself and written since gets 409.
     ForgetCellRequest:
       type: object
       additionalProperties: false

@@ -6,8 +6,8 @@
 
 **Cause.** The records that carry them need feature level 2, and nothing checked the level.
 
-**Fix.** Finalizing leaves a mark in the catalog, which expires with the tokens from before it. Below the level, and while that mark lasts, `backup --drop` drops nothing, and the first cell gives no name to another cell. So the move's trial restore is refused too, whichever drop was to follow. A cell below the backup's level refuses the restore.
+**Fix.** `backup --drop` first takes a backup, and refuses to drop if that is of a lower level. The refusal names `upgrade finalize`. The restore does not refuse, since the collection is gone by then. So a move with a plain drop ([MOVE-7](MOVE-7.md)) is not covered.
 
-**Cost.** One more pass of the backup, which copies only what is new. During that time, a dropped name cannot be created in another cell either.
+**Cost.** One more pass of the backup, which copies only what is new.
 
-**Test.** `LastBackupTest` and `MoveRulesTest`.
+**Test.** `LastBackupTest`.

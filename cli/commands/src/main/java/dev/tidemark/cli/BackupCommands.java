@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.CollectionRecovery;
 import dev.tidemark.coordinator.backup.LastBackup;
+import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
@@ -62,12 +63,10 @@ abstract class BackupCommands implements Callable<Integer> {
 
     @Override
     Manifest transfer(
-        RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
+        LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
-      Manifest taken =
-          Backup.take(catalog, objects, backup, collection, System.currentTimeMillis(), progress);
-      catalog.backedUp(taken);
-      return taken;
+      return Backup.take(
+          catalog, objects, backup, collection, System.currentTimeMillis(), progress);
     }
 
     @Override
@@ -159,7 +158,7 @@ abstract class BackupCommands implements Callable<Integer> {
 
     @Override
     Manifest transfer(
-        RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
+        LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
       return Recovery.restore(
           catalog, objects, backup, assumeStopped.given, System::currentTimeMillis, progress);
@@ -193,7 +192,7 @@ abstract class BackupCommands implements Callable<Integer> {
   private long notedAt = System.nanoTime();
 
   abstract Manifest transfer(
-      RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
+      LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
       throws IOException;
 
   abstract String done();

@@ -2,7 +2,6 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.model.status.CollectionStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,11 +21,6 @@ final class DropCommand extends ClientCommand {
       description = "Where two cells have the name: the one to drop it from.")
   @Nullable String cell;
 
-  @Option(
-      names = "--discard-changes",
-      description = "Drop it even if it was written after a `backup --collection`.")
-  boolean discards;
-
   @Override
   void run(TidemarkClient client) {
 
@@ -40,13 +34,8 @@ final class DropCommand extends ClientCommand {
         throw Checks.bad("nothing was dropped");
       }
     }
-    output.result(drop(client), () -> "Dropped " + collection + ".");
-  }
-
-  private CollectionStatus drop(TidemarkClient client) {
-    if (discards) {
-      return client.admin().dropDiscardingChanges(collection, cell);
-    }
-    return cell == null ? client.admin().drop(collection) : client.admin().drop(collection, cell);
+    output.result(
+        cell == null ? client.admin().drop(collection) : client.admin().drop(collection, cell),
+        () -> "Dropped " + collection + ".");
   }
 }

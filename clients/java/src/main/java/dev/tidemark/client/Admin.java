@@ -8,7 +8,6 @@ import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftList;
 import dev.tidemark.api.DraftRequest;
-import dev.tidemark.api.DropRequest;
 import dev.tidemark.api.FieldRequest;
 import dev.tidemark.api.ForgetCellRequest;
 import dev.tidemark.api.Headers;
@@ -71,26 +70,19 @@ public final class Admin {
    * repeated.
    */
   public CollectionStatus drop(String collection) {
-    return dropAt(collection, null, null);
+    return dropAt(collection, "");
   }
 
   /** Where two cells have a collection of this name, drops the one in {@code cell}. */
   public CollectionStatus drop(String collection, String cell) {
-    return dropAt(collection, cell, null);
+    return dropAt(collection, "/cells/" + segment(cell));
   }
 
-  /** Drops it even if it has been written since a backup of it alone. */
-  public CollectionStatus dropDiscardingChanges(String collection, @Nullable String cell) {
-    return dropAt(collection, cell, new DropRequest(true));
-  }
-
-  private CollectionStatus dropAt(
-      String collection, @Nullable String cell, @Nullable DropRequest body) {
-    String place = cell == null ? "" : "/cells/" + segment(cell);
+  private CollectionStatus dropAt(String collection, String place) {
     String path = ApiCalls.collectionPath(collection) + place;
     long deadline = calls.awaitWrites(collection);
     return changed(
-        collection, calls.changeBy(deadline, "DELETE", path, body, CollectionStatus.class));
+        collection, calls.changeBy(deadline, "DELETE", path, null, CollectionStatus.class));
   }
 
   /** The next search then confirms its version, and so cannot land on a dropped predecessor. */

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
@@ -74,10 +73,12 @@ public final class Feeder {
     }
     List<String> urls = List.of(args).subList(3, args.length);
     var tidemark =
-        TidemarkClient.builder(urls).token(System.getenv("TIDEMARK_TOKEN")).timeout(CALL_TIMEOUT);
-    Optional.ofNullable(System.getenv("TIDEMARK_CA")).map(Path::of).ifPresent(tidemark::trust);
+        TidemarkClient.builder(urls)
+            .token(System.getenv("TIDEMARK_TOKEN"))
+            .timeout(CALL_TIMEOUT)
+            .build();
     var reader = new TopicReader(kafka, args[0], Files.createDirectories(Path.of(args[2])));
-    new Feeder(reader, new SourceWriter(tidemark.build())).run();
+    new Feeder(reader, new SourceWriter(tidemark)).run();
   }
 
   private void run() {

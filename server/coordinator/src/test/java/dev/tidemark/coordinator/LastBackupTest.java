@@ -19,6 +19,6 @@ class LastBackupTest {
     var backup = new Manifest(catalog.image(), 0, 7L, List.of());
 
     assertThatThrownBy(() -> new LastBackup(null, "shop").takeAndDrop(() -> backup))
-        .hasMessageContainingAll("cannot move", "upgrade finalize");
+        .hasMessageContainingAll("nothing was dropped", "upgrade finalize");
   }
 }

@@ -47,7 +47,6 @@ final class CollectionEdit {
   private Tail tail;
   private long ageOffset;
   private @Nullable FurthestPositions furthest;
-  private @Nullable Long backedUp;
 
   CollectionEdit(CollectionState state) {
     before = state;
@@ -71,7 +70,6 @@ final class CollectionEdit {
     tail = state.tail();
     ageOffset = state.ageOffset();
     furthest = state.furthest();
-    backedUp = state.backedUp();
   }
 
   CollectionState result() {
@@ -89,8 +87,7 @@ final class CollectionEdit {
         sources,
         tail,
         ageOffset,
-        furthest,
-        backedUp);
+        furthest);
   }
 
   /** Searches keep their definition until a version names this one. */
@@ -116,10 +113,6 @@ final class CollectionEdit {
 
   void ageOffset(long epochs) {
     ageOffset = epochs;
-  }
-
-  void backedUp(long seal) {
-    backedUp = seal;
   }
 
   void orderRewrite() {

@@ -52,8 +52,7 @@ final class Renaming {
         essence.sources(),
         essence.tail(),
         essence.ageOffset(),
-        essence.furthest(),
-        null);
+        essence.furthest());
   }
 
   private static <T> List<T> each(List<T> values, UnaryOperator<T> rename) {

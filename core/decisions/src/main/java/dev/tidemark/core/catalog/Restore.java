@@ -55,8 +55,7 @@ public final class Restore {
         state.sources(),
         state.tail(),
         state.ageOffset(),
-        state.furthest(),
-        state.backedUp());
+        state.furthest());
   }
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
@@ -174,8 +173,7 @@ public final class Restore {
         state.sources(),
         state.tail(),
         state.ageOffset(),
-        state.furthest(),
-        state.backedUp());
+        state.furthest());
   }
 
   static long highest(CatalogImage image) {

@@ -4,7 +4,6 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Fences;
-import dev.tidemark.core.catalog.MoveRules;
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
@@ -132,7 +131,7 @@ final class Calls {
         answerRepeat(guarded.call(), reply, afterEffect);
       } else {
         if (guarded.call() instanceof Call.Drop drop) {
-          requireDroppable(drop);
+          drafts.requireRightToDiscard(drop);
           requireNoWriteSince(guarded.token(), drop.collection());
         }
         CatalogRecord.Called receipt = CallRules.receipt(planner.catalog(), guarded);
@@ -156,17 +155,10 @@ final class Calls {
       if (guarded.call() instanceof Call.Drop drop
           && fresh != null
           && refusal.code() == ErrorCode.STALE_TOKEN) {
-        requireDroppable(drop);
+        drafts.requireRightToDiscard(drop);
         requireNoWriteSince(fresh, drop.collection());
       }
       throw refusal;
-    }
-  }
-
-  private void requireDroppable(Call.Drop drop) {
-    drafts.requireRightToDiscard(drop);
-    if (!drop.discards()) {
-      MoveRules.requireNoWriteSinceBackup(runtimes.get(drop.collection()).state());
     }
   }
 
@@ -454,12 +446,6 @@ final class Calls {
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
-      case Call.BackedUp c -> {
-        CollectionRuntime runtime = runtimes.get(c.collection());
-        CallRules.requireSame(runtime.state().spec(), c.id());
-        runtime.replicas().record(new CatalogRecord.BackedUp(c.collection(), c.seal()));
-        yield true;
-      }
       case Call.HoldFiles c -> {
         held.hold(c, planner.now());
         yield true;

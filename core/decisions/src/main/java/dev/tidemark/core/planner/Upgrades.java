@@ -1,8 +1,6 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.MoveRules;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.UpgradeStatus;
@@ -27,11 +25,6 @@ final class Upgrades {
   private static boolean record(PlannerState planner, int level) {
     boolean rises = level > planner.catalog().level();
     if (rises) {
-      Catalog catalog = planner.catalog();
-      boolean mayHaveKeys = catalog.hasHadCollections() || catalog.directory().names() > 0;
-      if (mayHaveKeys && catalog.level() < FeatureLevels.SECOND && level >= FeatureLevels.SECOND) {
-        planner.record(MoveRules.FINALIZED);
-      }
       planner.record(new CatalogRecord.LevelRaised(level));
     }
     return rises;

@@ -152,14 +152,8 @@ public sealed interface Call<R> {
    * Answers with the collection's last status, and a repeat with an empty one.
    *
    * @param mayRedefine whether the caller may discard a draft with other shards, fields or indexes
-   * @param discards whether it gives up the writes since the collection was {@link BackedUp}
    */
-  record Drop(String collection, boolean mayRedefine, boolean discards)
-      implements OnCollection, About {
-    public Drop(String collection, boolean mayRedefine) {
-      this(collection, mayRedefine, false);
-    }
-
+  record Drop(String collection, boolean mayRedefine) implements OnCollection, About {
     public Drop(String collection) {
       this(collection, true);
     }
@@ -717,14 +711,6 @@ public sealed interface Call<R> {
     @Override
     public Class<SlowChanges> replyType() {
       return SlowChanges.class;
-    }
-  }
-
-  /** Says that a backup of this collection alone has its writes through {@code seal}. */
-  record BackedUp(String collection, long id, long seal) implements Call<Boolean> {
-    @Override
-    public Class<Boolean> replyType() {
-      return Boolean.class;
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.MoveRules;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.io.IOException;
@@ -23,8 +23,7 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
   }
 
   public Manifest takeAndDrop(Round round) throws IOException {
-    MoveRules.requireMovableKeys(round.backUp().catalog());
-    MoveRules.requireMovableKeys(catalog.image()); // A backup does not say when the level rose.
+    requireFinalized(round.backUp());
     for (int left = ROUNDS; left > 0; left--) {
       String key = UUID.randomUUID().toString();
       WriteToken before = tokenFor(key);
@@ -38,6 +37,17 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
         ErrorCode.CONFLICT,
         "%s was not dropped, since it changed during each backup. Stop its writers, and run this again"
             .formatted(collection));
+  }
+
+  /**
+   * Below that level no cell can record the keys and fences of another ({@code LastBackupTest}).
+   */
+  private static void requireFinalized(Manifest backup) {
+    if (backup.catalog().level() < FeatureLevels.SECOND) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "nothing was dropped, since a move would forget the collection's idempotency keys and fences. Finish the upgrade with `tidemark upgrade finalize`, wait ten minutes, and run this again");
+    }
   }
 
   private WriteToken tokenFor(String key) {

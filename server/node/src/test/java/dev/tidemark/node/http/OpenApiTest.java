@@ -10,7 +10,6 @@ import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DeleteRequest;
 import dev.tidemark.api.DraftRequest;
-import dev.tidemark.api.DropRequest;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.Facet;
 import dev.tidemark.api.FenceRequest;
@@ -120,8 +119,6 @@ class OpenApiTest {
                   .expectingFields(SampleService.SPEC.fields())),
           Map.entry("publish", new PublishRequest(41L, 0.5, true)),
           Map.entry("rollback", new RollbackRequest("monday")),
-          Map.entry("drop", new DropRequest(true)),
-          Map.entry("drop_in_cell", new DropRequest(true)),
           Map.entry("forget_cell", new ForgetCellRequest(true)),
           Map.entry("finalize_upgrade", Map.of()),
           Map.entry("compact", Map.of()));

@@ -2,7 +2,6 @@ package dev.tidemark.core.planner.cells;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
-import dev.tidemark.core.catalog.MoveRules;
 import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.CellReport;
@@ -64,7 +63,6 @@ final class NameMoves {
    * @param requireEveryName throws if some cell may have names that the directory lacks
    */
   void move(String name, String to, Runnable requireEveryName) {
-    MoveRules.requireMovableKeys(planner.catalog());
     String from = directory.home(name).orElseThrow();
     moves.values().removeIf(move -> planner.now() - move.begunAt() > KEPT_MS);
     Move move = moves.get(name);
