@@ -1423,6 +1423,8 @@ components:
         weights:
           description: >-
             The text and keyword fields to search, and what each counts for. By default all text.
+            The search gets 400 if the searched keywords have over 32 MiB of values in live rows,
+            counting each value once in each segment.
           type: object
           additionalProperties: {type: number, minimum: 0, maximum: 1000}
         boost:

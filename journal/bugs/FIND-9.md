@@ -6,4 +6,8 @@
 
 **Cause.** The limit was judged by what the segments store.
 
-**Fix.** At first the node counted and indexed only the values of live rows. The limit has since gone, and that code and its test with it: see [FIND-10](FIND-10.md).
+**Fix.** Past the limit in stored values, the node counts the values of live rows, and only those are indexed. Otherwise a segment that is nearly all dead could have filled the heap. The counts and the indexes share the one bounded cache.
+
+**Test.** `KeywordQueryTest.deadRowsDoNotCountTowardsTheLimit`. With dead rows counted, its search of 100 live rows got "words are looked for in at most 33554432 bytes".
+
+**Cost.** Until such a field is compacted, the first search of each version reads its column, and indexes a segment anew if more of its values have died. A value still counts once in each segment: see [FIND-10](FIND-10.md).

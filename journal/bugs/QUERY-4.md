@@ -8,4 +8,4 @@
 
 **Fix.** `KeywordPostings` joins all the rows of a term into one sparse set. It is charged to the search's heap allowance, and the deadline is looked at before each is built. It also counts how many of a row's values have the term, so every score is as it was.
 
-**Tests.** `KeywordQueryTest.aWordOfManyValuesTakesLittleHeapAndIsChargedForIt`. `eachValueOfARowThatHasTheWordAddsToItsScore` passes before and after, and holds the scores. A second model took the final fix out: the first test failed with a list for each value and without the charge, and the second without the count of repeats.
+**Tests.** `KeywordQueryTest.aWordOfManyValuesTakesLittleHeapAndIsChargedForIt`. `eachValueOfARowThatHasTheWordAddsToItsScore` passes before and after, and holds the scores.

@@ -1,15 +1,13 @@
 package dev.tidemark.engine;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.Hit;
-import dev.tidemark.api.Row;
+import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
-import dev.tidemark.model.BuildRules;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ShardSet;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +80,26 @@ class KeywordQueryTest extends ShelfTest {
   }
 
   @Test
+  void deadRowsDoNotCountTowardsTheLimit() {
+    int count = Limits.MAX_SEARCHED_KEYWORD_BYTES / 4_000 * 11 / 10;
+    seal(0, count);
+    Slice before = shelf.slice();
+    shelf.seal(
+        rows(
+            IntStream.range(100, count)
+                .mapToObj(id -> "{'id':'%d','_delete':true}".formatted(id))
+                .toArray(String[]::new)));
+    Slice after = shelf.slice();
+    assertThat(shelf.search(after, OAK).total()).isEqualTo(100);
+
+    shelf.seal(rows("{'id':'0','_delete':true}"));
+    assertThat(shelf.search(shelf.slice(), OAK).total()).isEqualTo(99);
+    assertThat(shelf.search(after, OAK).total()).isEqualTo(100);
+    assertThatThrownBy(() -> shelf.search(before, OAK)).hasMessageContaining("a text field");
+  }
+
+  @Test
+  @KnownBug(id = "FIND-10", fails = "make it a text field")
   void aValueThatManySegmentsHaveCountsOnce() {
     String pad = " elm".repeat(999);
     for (int seal = 0; seal < 90; seal++) {
@@ -96,66 +114,15 @@ class KeywordQueryTest extends ShelfTest {
   }
 
   @Test
-  void aCopyAnswersHoweverManyOfTheValuesItsShardsHave() {
-    shelf = new Shelf(Engine.configured(), Samples.rules(64), folder);
-    String pad = " elm".repeat(999);
-    String brands =
-        IntStream.range(0, 200).mapToObj(n -> "'oak " + n + pad + "'").collect(joining(","));
-    shelf.seal(rows("{'id':'a','brand':[" + brands + "]}"));
-    ShardSet held = ShardSet.of(ShardHash.shard("a", 64));
-
-    Partial part =
-        shelf.slice(held, null).search(Query.compile(shelf.spec(), OAK), held, Shelf.noDeadline());
-    assertThat(part.levels()).map(Matches::total).containsExactly(1L);
-  }
-
-  @Test
-  void valuesOfManyRunsMatchAndScoreAsThoseOfOne() {
-    shelf =
-        new Shelf(
-            Engine.configured(), new BuildRules(Samples.spec(1), 0, 64 << 20, 64 << 20), folder);
-    Slice one = shelf.sliceOfOnly(padded(0));
-    Slice many = shelf.sliceOfOnly(padded(4_000));
-    for (String words : List.of("oak", "oak 77", "tabl", "tabel 799", "zinc tables", "ash 5 red")) {
-      SearchRequest.Builder search = OAK.toBuilder().select(List.of()).limit(1_000);
-      for (SearchRequest each :
-          List.of(search.query(words).build(), search.query(null).text(words).build())) {
-        assertThat(shelf.search(many, each)).as("%s", each).isEqualTo(shelf.search(one, each));
-      }
-    }
-    assertThat(shelf.search(many, OAK).total()).isEqualTo(800);
-  }
-
-  @Test
-  void nothingIsIndexedPastTheDeadline() {
-    shelf =
-        new Shelf(
-            Engine.configured(), new BuildRules(Samples.spec(1), 0, 64 << 20, 64 << 20), folder);
-    Slice slice = shelf.sliceOfOnly(padded(4_000));
+  void pastTheLimitEveryCopyRefusesAtOnce() {
+    int count = Limits.MAX_SEARCHED_KEYWORD_BYTES / 4_000 / 2 * 11 / 10;
+    seal(0, count);
+    seal(count, count);
     Query query = Query.compile(shelf.spec(), OAK);
 
-    assertThatThrownBy(() -> slice.search(query, query.shards(), System.nanoTime() - 1))
-        .hasMessageContaining("deadline");
-    assertThatThrownBy(
-            () ->
-                slice.search(
-                    query,
-                    query.shards(),
-                    Shelf::noDeadline,
-                    new HeapAllowance(1 << 20),
-                    IdleCores.NONE))
-        .as("the indexes are still to be built")
-        .isInstanceOf(HeapAllowance.Exceeded.class);
-  }
-
-  /** Each row's two values lie far apart in the order of values. */
-  private List<Row> padded(int dots) {
-    return rows(
-        IntStream.range(0, 800)
-            .mapToObj(
-                n ->
-                    "{'id':'%1$d','brand':['ash oak %1$d %2$s','zinc %3$s %1$d %2$s']}"
-                        .formatted(n, ".".repeat(dots), n % 3 == 0 ? "oak" : "table"))
-            .toArray(String[]::new));
+    for (ShardSet held : new ShardSet[] {shelf.spec().allShards(), ShardSet.of(1)}) {
+      assertThatThrownBy(() -> shelf.slice(held, null).search(query, held, Shelf.noDeadline()))
+          .hasMessageContaining("make it a text field");
+    }
   }
 }

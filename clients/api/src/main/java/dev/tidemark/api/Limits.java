@@ -15,6 +15,9 @@ public final class Limits {
 
   public static final int MAX_ROW_BYTES = 1 << 20;
 
+  /** Of the keyword values that a query looks for words in, counting each once in a segment. */
+  public static final int MAX_SEARCHED_KEYWORD_BYTES = 32 << 20;
+
   public static final int MAX_BATCH_ROWS = 200_000;
   public static final int MAX_ID_BYTES = 512;
   public static final int MAX_KEYWORD_BYTES = 4096;

@@ -2,7 +2,6 @@ package dev.tidemark.engine.flat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,23 +9,28 @@ import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the {@link PostingList}s of a query's words in one text field of one segment.
+ * Finds the {@link PostingList}s of a query's words in one field of one segment.
  *
+ * @param values a part of a keyword's column. Its index lists values, each of which has rows of its
+ *     own.
  * @param recount null unless the index has format 2
  */
 record FieldPostings(
-    TextIndex index, LengthNorms norms, @Nullable Recount recount, Scratch scratch) {
+    TextIndex index,
+    @Nullable ColumnPart values,
+    LengthNorms norms,
+    @Nullable Recount recount,
+    Scratch scratch) {
   /** Fewer completions are read sooner one by one than joined. */
   private static final int FEWEST_JOINED = 8;
 
   /** What a search's lists use again in each segment. */
   static final class Scratch {
     final Prefetch prefetch = new Prefetch();
-    final Block block = new Block();
-    final RowSet values = new RowSet();
+    private final Block block = new Block();
     private final IntArrayList places = new IntArrayList();
     private final List<RowSet> sets = new ArrayList<>();
-    final SearchContext context;
+    private final SearchContext context;
     private int used;
 
     Scratch(SearchContext context) {
@@ -38,7 +42,7 @@ record FieldPostings(
       used = 0;
     }
 
-    RowSet emptySet(int rows) {
+    private RowSet emptySet(int rows) {
       if (used == sets.size()) {
         sets.add(new RowSet());
       }
@@ -55,34 +59,30 @@ record FieldPostings(
 
   /** The rows that have all these words, each scored as a usual row with one term. */
   void ofPhrase(List<Variants> words, Consumer<PostingList> found) {
-    withAll(words, index)
-        .map(rows -> streamed(rows.get().cost(), () -> CandidateSource.scoredAlike(rows.get())))
-        .ifPresent(found);
-  }
-
-  /** The rows of an index that have all these words, or nothing if it lacks one. */
-  static Optional<Supplier<TextMatcher>> withAll(List<Variants> words, TextIndex index) {
     var places = new ArrayList<List<Integer>>();
     for (Variants word : words) {
       var any = new ArrayList<Integer>();
       word.find(index, (_, place) -> any.add(place));
       if (any.isEmpty()) {
-        return Optional.empty();
+        return;
       }
       places.add(any);
     }
-    return Optional.of(
+    scoredAlike(
         () -> {
           var all = new ArrayList<TextMatcher>();
           for (List<Integer> any : places) {
             all.add(TextMatcher.anyOf(any.stream().map(index::rowsAt).toList()));
           }
           return TextMatcher.allOf(all);
-        });
+        },
+        found);
   }
 
   private void ofTerm(int place, Consumer<PostingList> found) {
-    if (recount != null) {
+    if (values != null) {
+      scoredAlike(() -> index.rowsAt(place), found);
+    } else if (recount != null) {
       long size = index.rowsAt(place).cost();
       found.accept(streamed(size, () -> index.rowsAt(place).recounted(norms, recount)));
     } else {
@@ -113,7 +113,7 @@ record FieldPostings(
         completions,
         scratch.prefetch,
         place -> {
-          if (index.isRepeated(place)) {
+          if (values == null && index.isRepeated(place)) {
             ofTerm(place, found);
           } else {
             once.add(place);
@@ -127,7 +127,39 @@ record FieldPostings(
     for (int i = 0; i < once.size(); i++) {
       index.markRowsAt(once.get(i), joined);
     }
-    found.accept(new MarkedPostings(joined, index.lengths(), norms));
+    found.accept(
+        values == null
+            ? new MarkedPostings(joined, index.lengths(), norms)
+            : new MarkedPostings(rowsWith(joined, values), null, norms));
+  }
+
+  private RowSet rowsWith(RowSet some, ColumnPart part) {
+    RowSet rows = scratch.emptySet(part.segmentRows());
+    for (int value = some.next(0); value != CandidateSource.END; value = some.next(value + 1)) {
+      rows.addAll(part.rowsOf(value + 1), scratch.block);
+    }
+    return rows;
+  }
+
+  private void scoredAlike(Supplier<TextMatcher> matches, Consumer<PostingList> found) {
+    if (values == null) {
+      found.accept(
+          streamed(matches.get().cost(), () -> CandidateSource.scoredAlike(matches.get())));
+      return;
+    }
+    scratch.context.checkDeadline();
+    TextMatcher matching = matches.get();
+    if (matching.cost() > 1) {
+      var rows = new KeywordPostings(matching, values);
+      scratch.context.heap.take(rows.heapBytes());
+      found.accept(rows);
+      return;
+    }
+    matching.forEach(
+        value -> {
+          int size = values.column().start(value + 2) - values.column().start(value + 1);
+          found.accept(streamed(size, () -> CandidateSource.scoredAlike(values.rowsOf(value + 1))));
+        });
   }
 
   private PostingList streamed(long size, Supplier<CandidateSource> rows) {

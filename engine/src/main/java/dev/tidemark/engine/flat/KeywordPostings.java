@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.SparseFixedBitSet;
@@ -17,13 +18,10 @@ final class KeywordPostings implements PostingList {
   /** How many more of a row's values have the term. Set 0 has the lowest binary digit. */
   private final List<SparseFixedBitSet> repeats = new ArrayList<>(0);
 
-  KeywordPostings(ColumnPart part, int ordinal) {
+  KeywordPostings(TextMatcher values, ColumnPart part) {
     rows = new SparseFixedBitSet(part.segmentRows());
-    addValue(part, ordinal);
-  }
-
-  void addValue(ColumnPart part, int ordinal) {
-    part.forEachRow(ordinal, ordinal + 1, this::add);
+    IntConsumer adder = this::add;
+    values.forEach(value -> part.forEachRow(value + 1, value + 2, adder));
   }
 
   private void add(int row) {

@@ -8,12 +8,10 @@ import dev.tidemark.model.FieldType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * What a query asks of the segments that have one combination of analyzers, and how it grades a row
@@ -149,14 +147,9 @@ final class QueryPlan {
    */
   List<Clause> open(OpenSegment segment, SearchContext context, FieldPostings.Scratch scratch) {
     scratch.release();
-    @Nullable FieldPostings[] indexes = new FieldPostings[fields.size()];
-    var keywords = new IdentityHashMap<InField, KeywordMatches>(0);
+    var indexes = new FieldPostings[fields.size()][];
     for (int field = 0; field < indexes.length; field++) {
-      if (fields.get(field).field().type() == FieldType.TEXT) {
-        indexes[field] = openText(field, segment, scratch);
-      } else {
-        matchKeyword(field, segment, scratch, keywords::put);
-      }
+      indexes[field] = open(fields.get(field), segment, context, scratch);
     }
     prefetch(indexes, false, scratch.prefetch);
     prefetch(indexes, true, scratch.prefetch);
@@ -166,14 +159,11 @@ final class QueryPlan {
           var postings = new ArrayList<Postings>();
           var guesses = new ArrayList<Postings>();
           for (InField each : ways) {
-            BiConsumer<Closeness, PostingList> found =
-                (closeness, rows) ->
-                    (closeness.isGuess() ? guesses : postings).add(weighed(each, closeness, rows));
-            FieldPostings text = indexes[each.field];
-            if (text != null) {
-              open(each.wanted, text, found);
-            } else if (keywords.containsKey(each)) {
-              keywords.get(each).forEach(normsOf(each.field), found);
+            for (FieldPostings field : indexes[each.field]) {
+              open(
+                  each,
+                  field,
+                  found -> (found.closeness.isGuess() ? guesses : postings).add(found));
             }
           }
           opened.add(new Clause(sought.words() & needed, false, postings));
@@ -184,65 +174,62 @@ final class QueryPlan {
     return opened;
   }
 
-  /** Null if the segment is older than the field. */
-  private @Nullable FieldPostings openText(
-      int field, OpenSegment segment, FieldPostings.Scratch scratch) {
-    TextIndex index = segment.textOf(fields.get(field).field());
-    return index == null
-        ? null
-        : new FieldPostings(
-            index, normsOf(field), scratch.context.recountOf(segment, index), scratch);
-  }
-
-  private LengthNorms normsOf(int field) {
-    return table.norms(fields.get(field).field().name());
-  }
-
-  private void matchKeyword(
-      int field,
+  /**
+   * One for each part of a keyword's column, and none for a text that the segment is older than.
+   */
+  private FieldPostings[] open(
+      Searched searched,
       OpenSegment segment,
-      FieldPostings.Scratch scratch,
-      BiConsumer<InField, KeywordMatches> found) {
-    var all = new ArrayList<KeywordMatches>();
-    for (List<InField> ways : clauses.values()) {
-      for (InField each : ways) {
-        if (each.field == field) {
-          all.add(new KeywordMatches(each.wanted, scratch));
-          found.accept(each, all.getLast());
-        }
-      }
+      SearchContext context,
+      FieldPostings.Scratch scratch) {
+    LengthNorms norms = table.norms(searched.field().name());
+    if (searched.field().type() == FieldType.TEXT) {
+      TextIndex index = segment.textOf(searched.field());
+      return index == null
+          ? new FieldPostings[0]
+          : new FieldPostings[] {
+            new FieldPostings(index, null, norms, context.recountOf(segment, index), scratch)
+          };
     }
-    scratch.context.keywords.forEachRun(
-        segment, fields.get(field).place(), run -> all.forEach(each -> each.add(run)));
+    ColumnReader values = segment.rows.reader(searched.place());
+    var byPart = new FieldPostings[values.parts()];
+    for (int number = 0; number < byPart.length; number++) {
+      ColumnPart part = values.part(number);
+      TextIndex index = context.wordsOf(segment, searched.place(), part);
+      byPart[number] =
+          new FieldPostings(index, part, norms, context.recountOf(segment, index), scratch);
+    }
+    return byPart;
   }
 
-  private static void open(
-      Wanted wanted, FieldPostings field, BiConsumer<Closeness, PostingList> found) {
-    if (wanted.sought().synonym()) {
-      field.ofPhrase(wanted.terms(), rows -> found.accept(wanted.closeness(), rows));
-    } else {
-      field.ofWord(wanted.terms().getFirst(), found);
-    }
-  }
-
-  private Postings weighed(InField each, Closeness closeness, PostingList rows) {
+  private void open(InField each, FieldPostings field, Consumer<Postings> found) {
     Sought sought = each.wanted.sought();
     boolean keeps = isAll(kept.getOrDefault(each.analyzer, 0L));
     float share = fields.get(each.field).weight() * sought.share();
-    float rarity =
-        sought.synonym()
-            ? synonymRarity(each.wanted)
-            : each.wanted.terms().getFirst().rarity(closeness);
-    return new Postings(rows, closeness, share * closeness.share * rarity, keeps);
+    if (sought.synonym()) {
+      Closeness closeness = each.wanted.closeness();
+      float factor = share * closeness.share * synonymRarity(each.wanted);
+      field.ofPhrase(
+          each.wanted.terms(), rows -> found.accept(new Postings(rows, closeness, factor, keeps)));
+      return;
+    }
+    Variants variants = each.wanted.terms().getFirst();
+    field.ofWord(
+        variants,
+        (closeness, rows) -> {
+          float factor = share * closeness.share * variants.rarity(closeness);
+          found.accept(new Postings(rows, closeness, factor, keeps));
+        });
   }
 
   /** Has the words wait for their terms together. An index without guides is too small to gain. */
-  private void prefetch(@Nullable FieldPostings[] indexes, boolean beyond, Prefetch batch) {
+  private void prefetch(FieldPostings[][] indexes, boolean beyond, Prefetch batch) {
     for (List<InField> ways : clauses.values()) {
       for (InField each : ways) {
-        FieldPostings field = indexes[each.field];
-        if (field != null && field.index().prefixLists() != null) {
-          each.wanted.terms().getFirst().prefetch(field.index(), beyond, batch);
+        for (FieldPostings field : indexes[each.field]) {
+          if (field.index().prefixLists() != null) {
+            each.wanted.terms().getFirst().prefetch(field.index(), beyond, batch);
+          }
         }
       }
     }

@@ -9,13 +9,16 @@ import org.jspecify.annotations.Nullable;
  * allowance, and whatever has gone unused for longest makes room for the next.
  */
 final class SearchCache {
-  static final long ROOM_BYTES = 48 << 20;
+  private static final long ROOM_BYTES = 48 << 20;
   private static final int ENTRY_BYTES = 512;
 
   private record Entry(Object value, long bytes) {}
 
   private final SequencedMap<Record, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long heldBytes;
+
+  /** Held while something large is built, so that only one is at a time. */
+  final Object largeBuild = new Object();
 
   synchronized <T> @Nullable T find(Record key, Class<T> type) {
     Entry entry = entries.get(key);

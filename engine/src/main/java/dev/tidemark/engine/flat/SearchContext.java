@@ -33,7 +33,6 @@ final class SearchContext {
   final Query query;
   final HeapAllowance heap;
   final SharedFacets facets;
-  final KeywordWords keywords;
 
   /** What all of a query's levels filter by. Those that read rows' texts come last. */
   final List<Restriction> filters = new ArrayList<>();
@@ -42,6 +41,7 @@ final class SearchContext {
   final BitSet promotedRows = new BitSet(0);
 
   private final Vocabulary vocabulary;
+  private final KeywordWords keywords;
   private final Deadline deadline;
   private final @Nullable List<WantedId> ids;
   private @Nullable QueryWords words;
@@ -49,10 +49,11 @@ final class SearchContext {
   SearchContext(
       Query query,
       Vocabulary vocabulary,
+      KeywordWords keywords,
       SharedFacets facets,
       Deadline deadline,
       HeapAllowance heap) {
-    keywords = new KeywordWords(vocabulary.cache, this);
+    this.keywords = keywords;
     this.heap = heap;
     this.facets = facets;
     this.query = query;
@@ -80,6 +81,9 @@ final class SearchContext {
     boolean ranked =
         (request.query() != null || !request.weights().isEmpty()) && !query.words().isEmpty();
     SegmentSearch search = ranked ? new RankedSearch(this) : new SingleLevelSearch(this);
+    if (ranked || query.filtersByWords()) {
+      keywords.checkLimit(query);
+    }
     if (!query.promoted().ids().isEmpty()) {
       search = new PromotingSearch(this, search);
     }
@@ -93,6 +97,11 @@ final class SearchContext {
       words = new QueryWords(query, vocabulary);
     }
     return words;
+  }
+
+  /** The index of the words in one part of a keyword's column. */
+  TextIndex wordsOf(OpenSegment segment, int place, ColumnPart part) {
+    return keywords.of(segment, place, part);
   }
 
   /** What a segment's text index lacks, or null if it {@link TextIndex#hasLengths}. */

@@ -28,6 +28,9 @@ import java.util.function.LongFunction;
 
 /** What a search visits: all the segments of a slice, or some of them. */
 final class SearchedSegments implements Searchable {
+  /** Stands for it where a reference would keep its segments from being collected. */
+  final Object identity = new Object();
+
   private final ShardSet shards;
   private final Vocabulary vocabulary;
   private final SharedFacets facets;
@@ -57,6 +60,18 @@ final class SearchedSegments implements Searchable {
 
   SharedFacets facets() {
     return facets;
+  }
+
+  ShardSet shards() {
+    return shards;
+  }
+
+  List<OpenSegment> segments() {
+    return segments;
+  }
+
+  BitSet deadIn(int segment) {
+    return dead[segment];
   }
 
   static TermCounts summaryOf(List<Piece> pieces, Function<StoredObject, OpenObject> objects) {
@@ -111,7 +126,9 @@ final class SearchedSegments implements Searchable {
   private Partial visit(
       Query query, ShardSet asked, IntSupplier next, Deadline deadline, HeapAllowance heap) {
     ShardSet wanted = asked.intersection(query.shards());
-    SegmentSearch search = new SearchContext(query, vocabulary, facets, deadline, heap).search();
+    var keywords = new KeywordWords(this, vocabulary.cache, heap);
+    SegmentSearch search =
+        new SearchContext(query, vocabulary, keywords, facets, deadline, heap).search();
     search.prefetch(segments);
     var read = new ArrayList<Piece>();
     try {

@@ -147,7 +147,7 @@ final class TermCountsWriter {
     if (column.distinct() > MOST_KEYWORDS) {
       return;
     }
-    TextIndex words = TextIndexWriter.ofValues(column, 0, column.distinct());
+    TextIndex words = TextIndexWriter.ofValues(column, _ -> true);
     for (int t = 0; t < words.size(); t++) {
       TextMatcher values = words.rowsOf(t);
       int count = 0;

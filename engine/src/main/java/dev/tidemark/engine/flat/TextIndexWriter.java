@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.UnicodeUtil;
@@ -119,14 +120,16 @@ final class TextIndexWriter {
     return fallsBack ? IndexObject.FORMAT : format;
   }
 
-  /** An index on the heap of the words of some of a keyword's values, which count from 0. */
-  static TextIndex ofValues(Column column, int from, int to) {
+  /** An index on the heap of the words of a keyword's values, whose row 0 is ordinal 1. */
+  static TextIndex ofValues(Column column, IntPredicate wanted) {
     SpillOutput out = Scratch.HEAP.newOutput();
-    int count = to - from;
+    int count = column.distinct();
     var writer = new TextIndexWriter(out, OpenSegment.KEYWORD_ANALYZER, count, IndexObject.FORMAT);
-    for (int row = 0; row < count; row++) {
-      column.values().append(from + row, writer.text);
-      writer.analyse(row);
+    for (int value = 0; value < count; value++) {
+      if (wanted.test(value)) {
+        column.values().append(value, writer.text);
+      }
+      writer.analyse(value);
     }
     writer.sorted().write(out, IndexObject.FORMAT);
     return new TextIndex(null, count, out.finish(), 0, IndexObject.FORMAT);

@@ -50,10 +50,6 @@ abstract sealed class TextMatcher implements CandidateSource {
     }
   }
 
-  static TextMatcher unweighed(DocIdSetIterator rows) {
-    return new Marked(rows, _ -> 0);
-  }
-
   static TextMatcher without(TextMatcher wanted, TextMatcher unwanted) {
     return new Without(wanted, unwanted);
   }

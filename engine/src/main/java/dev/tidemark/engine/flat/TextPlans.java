@@ -7,6 +7,7 @@ import dev.tidemark.engine.flat.SearchedFields.Searched;
 import dev.tidemark.model.FieldType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,8 +18,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.SparseFixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,20 +85,13 @@ final class TextPlans {
         Stream.concat(texts.stream(), keywords.stream().limit(1))
             .map(each -> segment.analyzerOf(each.field()))
             .collect(Collectors.joining(","));
-    Plan plan = planFor(analyzers);
-    var inKeywords = new HashMap<Term, SparseFixedBitSet>();
-    List<Term> terms = termsOf(plan).filter(term -> term.field == texts.size()).distinct().toList();
-    for (Searched keyword : keywords) {
-      context.keywords.forEachRun(
-          segment, keyword.place(), run -> mark(terms, run, segment, context, inKeywords));
-    }
     return open(
-        plan,
+        planFor(analyzers),
         term -> {
           context.checkDeadline();
           return term.field < texts.size()
               ? rowsOf(term, segment.textOf(texts.get(term.field).field()), segment, context)
-              : rowsIn(inKeywords.get(term));
+              : rowsInKeywords(term, segment, keywords, context);
         });
   }
 
@@ -113,40 +105,21 @@ final class TextPlans {
   }
 
   /** A keyword's index lists its values, each of which has rows of its own. */
-  private static void mark(
-      List<Term> terms,
-      KeywordWords.Run run,
-      OpenSegment segment,
-      SearchContext context,
-      Map<Term, SparseFixedBitSet> into) {
-    for (Term term : terms) {
-      context.checkDeadline();
-      TextMatcher values = rowsOf(term, run.index(), segment, context);
-      if (values != null) {
-        SparseFixedBitSet rows =
-            into.computeIfAbsent(term, _ -> new SparseFixedBitSet(segment.rows.size()));
-        long before = rows.ramBytesUsed();
-        values.forEach(
-            value ->
-                run.part().forEachRow(run.first() + value, run.first() + value + 1, rows::set));
-        context.heap.take(rows.ramBytesUsed() - before);
+  private static @Nullable TextMatcher rowsInKeywords(
+      Term term, OpenSegment segment, List<Searched> keywords, SearchContext context) {
+    var rows = new BitSet();
+    for (Searched keyword : keywords) {
+      ColumnReader all = segment.rows.reader(keyword.place());
+      for (int number = 0; number < all.parts(); number++) {
+        ColumnPart part = all.part(number);
+        TextMatcher values =
+            rowsOf(term, context.wordsOf(segment, keyword.place(), part), segment, context);
+        if (values != null) {
+          values.forEach(value -> part.forEachRow(value + 1, value + 2, rows::set));
+        }
       }
     }
-  }
-
-  private static @Nullable TextMatcher rowsIn(@Nullable SparseFixedBitSet rows) {
-    return rows == null
-        ? null
-        : TextMatcher.unweighed(new BitSetIterator(rows, rows.cardinality()));
-  }
-
-  private static Stream<Term> termsOf(Plan plan) {
-    return switch (plan) {
-      case Term term -> Stream.of(term);
-      case All(List<Plan> parts) -> parts.stream().flatMap(TextPlans::termsOf);
-      case Any(List<Plan> parts) -> parts.stream().flatMap(TextPlans::termsOf);
-      case Without(Plan wanted, Plan unwanted) -> Stream.concat(termsOf(wanted), termsOf(unwanted));
-    };
+    return rows.isEmpty() ? null : TextMatcher.marked(rows, _ -> 0);
   }
 
   /** Has the segments wait for their terms together. */
