@@ -87,6 +87,11 @@ final class Leaders {
     views.removeIf(it -> it.leaderEpoch.orElse(-1) < highest);
   }
 
+  /** The most that any broker knows of. One that is cut off has not heard of added ones. */
+  int partitions() {
+    return newest.size();
+  }
+
   Node of(TopicPartition partition) {
     return newest.getOrDefault(partition, List.of()).stream()
         .filter(view -> answered.containsAll(view.inSyncReplicaIds))

@@ -54,6 +54,12 @@ final class Topic {
     return now.partitions().size();
   }
 
+  /** As {@link #confirm}, without taking one broker's word for the number. */
+  int confirmWithAll() {
+    int heard = await(ask(Leaders::partitions));
+    return Math.max(heard, confirm());
+  }
+
   private TopicDescription describe() {
     return await(admin.describeTopics(List.of(name)).allTopicNames()).values().iterator().next();
   }

@@ -98,7 +98,7 @@ final class TopicReader {
   }
 
   private void confirmTopic() {
-    int count = topic.confirm();
+    int count = topic.confirmWithAll();
     if (count > partitions.size()) {
       List<Partition> added = bookmarks.open(partitions.size(), count);
       partitions.addAll(added);

@@ -35,7 +35,21 @@ class LeadersTest {
     assertThat(leader(Map.of(1, view(4, 1, 2), 2, view(4, 1, 2, 3)))).isEqualTo(1);
   }
 
+  @Test
+  void aPartitionCountsThoughTheFirstBrokerHasNotHeardOfIt() {
+    MetadataResponseData grown = OF_FORMER_LEADER.data().duplicate();
+    var partitions = grown.topics().find("topic").partitions();
+    partitions.add(partitions.getFirst().duplicate().setPartitionIndex(1));
+    var newer = new MetadataResponse(grown, ApiKeys.METADATA.latestVersion());
+
+    assertThat(look(Map.of(1, OF_FORMER_LEADER, 2, newer, 3, newer)).partitions()).isEqualTo(2);
+  }
+
   private static int leader(Map<Integer, MetadataResponse> views) {
+    return look(views).of(PARTITION).id();
+  }
+
+  private static Leaders look(Map<Integer, MetadataResponse> views) {
     Leaders.Network network =
         (broker, _) -> {
           MetadataResponse view = views.get(broker.id());
@@ -44,7 +58,7 @@ class LeadersTest {
           }
           return view;
         };
-    return new Leaders("topic", network, List.of(new Node(1, "broker", 1))).of(PARTITION).id();
+    return new Leaders("topic", network, List.of(new Node(1, "broker", 1)));
   }
 
   /** The first of those in sync leads. */
