@@ -840,7 +840,7 @@ Models that tested those fixes, and had not written them, read these changes.
 | `TotalLinesTest` and `ExportsTest` follow [IMPORT-4](bugs/IMPORT-4.md). | **Looser:** four inputs had been replaced by easier ones. They are back. |
 | Chaos excused a draft's 409 anywhere in a run with a force. | **Too loose.** Each force now excuses one later refusal in a collection. |
 
-`CoordinatorGroupTest.aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost` now also takes the archive's index away, since the group would otherwise [get those writes back](catching-up-from-the-archive.md). `LostDisksTest` waits for the archive before it kills every process. The first has the same checks and the second has more. Nobody else has read either change.
+`CoordinatorGroupTest.aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost` now also takes the archive's index away, since the group would otherwise [get those writes back](catching-up-from-the-archive.md). `LostDisksTest` waits for the archive before it kills every process. The first has the same checks and the second has more.
 
 Seed 730 of `simulate --tails` gave a wrong answer, since the simulated engine dropped a delete from a cut where the real one keeps it for a draft. It now follows `BuildRules.keepsDeletes` as the real one does. The checks are the same, and seeds 730 to 1,729 pass.
 
@@ -861,3 +861,30 @@ That reader wrote this last mend, and the changes of [TEST-2](bugs/TEST-2.md) an
 ## The model's break
 
 Seed 5 of `ModelTest`'s run through a break failed. The end of an earlier fault had restarted the coordinators before the harness replaced their catalog, so a planner of the lost history ran on. The harness now stops them again at that moment. Its faults, seeds and checks are the same.
+
+## Catching up from the archive
+
+A model that had not written d9aac726 read its three changes.
+
+| change | verdict |
+| --- | --- |
+| `CoordinatorGroupTest.aRunningNodeServesNoneOfTheWritesThatEveryDiskHasLost` hides the archive's index. | As strict. The writes are lost as before, and no check changed. A new case has the archive, though with restarted nodes only. |
+| `LostDisksTest` waits for the archive. | Stricter in its checks, but **narrower**. Coordinators that are wiped before their first snapshot is archived still give a final 404, and no test shows that now. No restore from the archive could bring that collection back. |
+| `EvictionTest`'s case of UPGRADE-7 fails the question with `METHOD_NOT_ALLOWED`, and not an `IOException`. | As strict. The earlier form would have let a broken link vouch, which a new case forbids. |
+
+`OldCopyTest`'s cases of a copy that the store does not show now hide the archive's index too, since [it would show them](bugs/LOG-21.md). Their checks are the same. Nobody else has read that change.
+
+## Testers' readings of the later fixes
+
+Models that had not written these changes read them, and ran no earlier form.
+
+| change | verdict |
+| --- | --- |
+| The model's break stops the coordinators again. | As strict. |
+| `PatchRoomTest`, `LargeResultsTest`, `QuotaDeletesTest`, `SupervisedEngineTest` | Stricter. |
+| `LargeDeleteTest` replaces `DeleteTimeoutTest`. | A fair replacement. |
+| `RewriteSizeTest`'s case of MEM-17 | **Narrower.** It no longer covers a cluster that is not finalized. |
+| `CollectionFeedTest`, `TidemarkClientTest`, `RowEditsTest`, `GivingUpTest` | As strict. |
+| `KafkaFaultsTest` gives FEED-17's case a real older disk. | As strict, though a position without a mark is trusted. **Its timing changed:** `request.timeout.ms` went from 30 s to 61 s. |
+| `EpochsTest` | As strict about ignored writes, but it accepts 410 where the key was to be new. |
+| `TotalLinesTest`, `ExportsTest` | Stricter about wrong data, and **looser about refusals**: five valid tables no longer import unaided. |

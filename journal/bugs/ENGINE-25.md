@@ -17,3 +17,5 @@ A refused `open` was blamed on the last new file, so that remedy would have had 
 **Left.** An `open` that crashes the engine is still blamed on its seal's last file. Each step of a bisection could end the engine again, and with it the searches of all its collections, so that was not built. The seal is the right one, and the command withdraws it whole. `soIsAnOpenThatCrashesTheEngine` is expected to fail.
 
 A draft that is no following copy misses a withdrawal, as it does any compaction, so its publish gets 409. That is the manual's rule for what cannot be carried over, and loses nothing. It was left as it is.
+
+A model that tested this fix saw, once, that an `open` which is refused for a bad index names the right segment, but its file of rows. That is open too.

@@ -11,3 +11,5 @@
 **Cost.** The rest of such a fetch is read again.
 
 **Test.** `CollectionFeedTest.aWindowKeepsNoMoreThanItsShare`.
+
+**Still open,** with no test. A model that tested this fix filled the heap again with records of 150 KB, since one poll unpacks up to 10,000. With `max.poll.records=200` it did not.

@@ -11,3 +11,5 @@
 **Cost.** One more pass of the backup, which copies only what is new.
 
 **Test.** `LastBackupTest`.
+
+**Open.** Nothing enforces the ten minutes. 8db96fff has an attempt, which was taken out with [MOVE-7](MOVE-7.md)'s.

@@ -13,3 +13,5 @@
 **Test.** `MovedCollectionTest.theLastBackupDropsOnlyWhatItHas`.
 
 **What is open.** A move that ends with a plain `drop` still loses those writes, since nothing tells it from the repair of a spoiled collection. `MovedCollectionTest.aMoveThatEndsWithAPlainDropLosesNoWrite` is expected to fail.
+
+**An attempt, not kept.** 8db96fff refuses a plain drop of a collection that was backed up by itself and written since, unless the caller asks to discard. It never ran on real processes, its test overwrote another class of the same name, and it would refuse drops that programs of earlier releases make. It is still the fix to try.
