@@ -19,12 +19,15 @@ final class ColumnSums {
   private final double[] atLastSubtotal;
   private final long[] terms;
   private final long[] termsAtLastSubtotal;
+  private final double[] highest;
+  private long rows;
 
   ColumnSums(int columns) {
     sums = new double[columns * MARKS.length()];
     atLastSubtotal = new double[sums.length];
     terms = new long[sums.length];
     termsAtLastSubtotal = new long[sums.length];
+    highest = new double[sums.length];
   }
 
   void add(List<String> cells) {
@@ -32,7 +35,22 @@ final class ColumnSums {
       double value = value(cells, at);
       sums[at] += value;
       terms[at] += value == 0 ? 0 : 1;
+      highest[at] = Math.max(highest[at], value);
     }
+    rows++;
+  }
+
+  /** Whether a cell is the mean of several numbers that differ, with or without empty cells. */
+  boolean isMean(List<String> cells, int column) {
+    for (int at = column * MARKS.length(); at < (column + 1) * MARKS.length(); at++) {
+      double value = value(cells, at);
+      if (terms[at] > 1
+          && !isNear(value, highest[at])
+          && (isNear(value, sums[at] / terms[at]) || isNear(value, sums[at] / rows))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

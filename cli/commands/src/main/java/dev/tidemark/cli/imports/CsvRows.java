@@ -55,7 +55,9 @@ final class CsvRows implements RowReader {
     this.names = distinct(header.names(), idAt(header.names(), options), doubts);
     this.headerNames = new HeaderNames(header.names(), idAt(header.names(), options));
     this.totals = new TotalLines(names, idAt(names, options), options);
-    this.kinds = new ColumnKinds(cell -> options.cell(cell, false) != null);
+    this.kinds =
+        new ColumnKinds(
+            names.size(), cell -> options.cell(cell, false) != null, headerNames::isOwn);
     char separator = header.separator();
     this.records =
         separator == '\t' || separator == '|'
@@ -112,7 +114,7 @@ final class CsvRows implements RowReader {
         continue;
       }
       if (!totals.isTotal(line, cells)) {
-        long otherHeader = options.format == null ? kinds.headerAbove(line, cells) : 0;
+        long otherHeader = options.format == null ? kinds.headerUpTo(line, cells) : 0;
         if (otherHeader > 0) {
           throw anotherFile(otherHeader, false);
         }

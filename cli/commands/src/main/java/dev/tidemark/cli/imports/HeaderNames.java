@@ -84,6 +84,10 @@ final class HeaderNames {
         : named > 2 && 2 * named > cells.size();
   }
 
+  boolean isOwn(String cell) {
+    return names.contains(bare(cell, longest));
+  }
+
   private boolean isName(String cell) {
     String name = bare(cell, longest);
     return names.contains(name)

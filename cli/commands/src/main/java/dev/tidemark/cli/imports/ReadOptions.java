@@ -108,7 +108,8 @@ public final class ReadOptions {
   @Option(
       names = "--total",
       paramLabel = "LABEL",
-      description = "Leave out a table's lines of totals that have this label, such as Total.")
+      description =
+          "Leave out a table's lines of totals that have this label, such as Total, and add up.")
   List<String> totals = new ArrayList<>();
 
   @Option(

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a spreadsheet's lines of totals from its rows. A product can be called Total or Soma, and a
  * stock can be the sum of those above it by chance. So a line that has an id is left out only if
- * {@code --total} names it. If it looks like a total, the import stops until the user has said
- * which it is. See {@code TotalLinesTest}.
+ * {@code --total} names it and its numbers add up. If only one of these holds, the import stops.
+ * See {@code TotalLinesTest}.
  */
 final class TotalLines {
   private static final Set<String> LABELS =
@@ -43,8 +43,15 @@ final class TotalLines {
    * @param terms the most numbers that any of them is the sum of
    * @param sumDigits their digits other than 0, if each is the sum of several. Otherwise 0.
    * @param lacksWords whether one is empty where some row had words
+   * @param areMeans whether there are only numbers, each the mean of several that differ
    */
-  private record Signs(long terms, long sumDigits, boolean hasWords, boolean lacksWords) {}
+  private record Signs(
+      long terms, long sumDigits, boolean hasWords, boolean lacksWords, boolean areMeans) {
+    /** A row's number often equals the one above it, so beside words that is no evidence. */
+    boolean addUp() {
+      return terms > (hasWords ? 1 : 0) || areMeans;
+    }
+  }
 
   private final ReadOptions options;
   private final List<String> columns;
@@ -52,6 +59,7 @@ final class TotalLines {
   private final ColumnSums sums;
   private final boolean[] hadWords;
   private boolean idsHadDigits = true;
+  private boolean idsHadOneCase = true;
 
   /** The refusal of a line that may be a total, should no row with numbers follow it. */
   private @Nullable ImportException unlessRowsFollow;
@@ -75,12 +83,17 @@ final class TotalLines {
     String id = idAt < cells.size() ? cells.get(idAt).strip() : "";
     String label = labelAt < 0 ? id : cells.get(labelAt).strip();
     Verdict verdict = judge(cells, labelAt);
-    if (verdict == Verdict.TOTAL || options.totals.contains(verdict == Verdict.ROW ? id : label)) {
+    boolean isNamed = options.totals.contains(verdict == Verdict.ROW ? id : label);
+    if (isNamed && !canBeLeftOut(cells, labelAt)) {
+      throw doesNotAddUp(line, "--no-totals in place of --total");
+    }
+    if (verdict == Verdict.TOTAL || isNamed) {
       sums.markSubtotal();
       return true;
     }
     if (verdict != Verdict.ROW && !options.noTotals) {
-      unlessRowsFollow = refusal(line, label);
+      unlessRowsFollow =
+          canBeLeftOut(cells, labelAt) ? refusal(line, label) : doesNotAddUp(line, "--no-totals");
       if (verdict == Verdict.UNCLEAR) {
         throw unlessRowsFollow;
       }
@@ -92,6 +105,7 @@ final class TotalLines {
       sums.markSubtotal();
     }
     idsHadDigits &= hasDigit(id);
+    idsHadOneCase &= !hasBothCases(id);
     for (int at = 0; at < Math.min(cells.size(), hadWords.length); at++) {
       hadWords[at] |= hasLetter(cells.get(at));
     }
@@ -108,6 +122,10 @@ final class TotalLines {
     if (unlessRowsFollow != null) {
       throw unlessRowsFollow;
     }
+  }
+
+  private boolean canBeLeftOut(List<String> cells, int labelAt) {
+    return isEmpty(cells, idAt) || (!saysHowItApplies(cells) && signsOf(cells, labelAt).addUp());
   }
 
   private static boolean isFootnote(List<String> cells) {
@@ -128,12 +146,14 @@ final class TotalLines {
     }
     Signs signs = signsOf(cells, labelAt);
     if (labelAt < 0) {
-      return withUnknownLabel(signs);
+      return withUnknownLabel(cells.get(idAt), signs);
     } else if (labelAt != idAt && hasId) {
       // The id may be a count of the rows.
       return !signs.hasWords() && signs.sumDigits() > 0 ? Verdict.UNCLEAR : Verdict.ROW;
     } else if (!isLabel(cells.get(labelAt))) {
-      return signs.lacksWords() && signs.terms() > 0 ? Verdict.UNCLEAR : withUnknownLabel(signs);
+      return signs.lacksWords() && signs.terms() > 0
+          ? Verdict.UNCLEAR
+          : withUnknownLabel(cells.get(labelAt), signs);
     } else if (signs.hasWords()) {
       return signs.terms() > 0 ? Verdict.UNCLEAR : Verdict.ROW;
     } else if (hasId) {
@@ -143,9 +163,12 @@ final class TotalLines {
   }
 
   /** In a short file 1, 2 and 3 are usual, so such a line is a row if it has words of its own. */
-  private Verdict withUnknownLabel(Signs signs) {
+  private Verdict withUnknownLabel(String label, Signs signs) {
+    boolean isUnlikeTheIds = idsHadDigits || (idsHadOneCase && hasBothCases(label));
     if (signs.terms() < 2) {
-      return Verdict.ROW;
+      return signs.areMeans() && (isUnlikeTheIds || signs.lacksWords())
+          ? Verdict.UNCLEAR_IF_LAST
+          : Verdict.ROW;
     }
     boolean isTelling = signs.sumDigits() >= TELLING_DIGITS;
     if (!signs.hasWords()) {
@@ -153,13 +176,16 @@ final class TotalLines {
           ? Verdict.UNCLEAR
           : Verdict.UNCLEAR_IF_LAST;
     }
-    return signs.lacksWords() || idsHadDigits || isTelling ? Verdict.UNCLEAR_IF_LAST : Verdict.ROW;
+    return signs.lacksWords() || isUnlikeTheIds || isTelling
+        ? Verdict.UNCLEAR_IF_LAST
+        : Verdict.ROW;
   }
 
   private Signs signsOf(List<String> cells, int labelAt) {
     long terms = 0;
     long digits = 0;
     boolean allAreSums = true;
+    boolean allAreMeans = true;
     boolean hasWords = false;
     boolean lacksWords = false;
     for (int at = 0; at < columns.size(); at++) {
@@ -176,9 +202,11 @@ final class TotalLines {
         terms = Math.max(terms, summed);
         digits += own;
         allAreSums &= summed > 1 || own == 0;
+        allAreMeans &= sums.isMean(cells, at) || own == 0;
       }
     }
-    return new Signs(terms, allAreSums ? digits : 0, hasWords, lacksWords);
+    boolean areMeans = allAreMeans && digits > 0 && !hasWords;
+    return new Signs(terms, allAreSums ? digits : 0, hasWords, lacksWords, areMeans);
   }
 
   /** A spreadsheet may add up revisions, but it marks no total as a patch or a delete. */
@@ -201,6 +229,18 @@ final class TotalLines {
         line,
         "this could be a line of totals or a row. Pass --total %s to leave it out, or --no-totals if it is a row"
             .formatted(Checks.quote(label)));
+  }
+
+  private static ImportException doesNotAddUp(long line, String flag) {
+    return new ImportException(
+        line,
+        "this has the label of a line of totals, but does not add up, so it could be a row. Take any totals out of the input, and pass "
+            + flag);
+  }
+
+  private static boolean hasBothCases(String id) {
+    return id.chars().anyMatch(Character::isUpperCase)
+        && id.chars().anyMatch(Character::isLowerCase);
   }
 
   private boolean isEmpty(List<String> cells, int at) {

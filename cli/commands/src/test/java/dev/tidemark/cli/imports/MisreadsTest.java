@@ -433,6 +433,8 @@ class MisreadsTest extends FilesTest {
   @ValueSource(
       strings = {
         "id,title,price\na,Oak,4.50\nartikel,preis,bezeichnung\nb,7,Esche\n",
+        "id,title,price\na,Oak,4\nartikel,preis,bezeichnung\nb,,Ulme\nc,5,Tanne\n",
+        "id,title,price\na,1984,4\nb,Oak,5\nartikel,preis,bezeichnung\nc,7,Esche\n",
         "id;stock;title;note\n1;4;Oak;\n2;;Ash;new\ntuote;nimi;määrä;\n3;Jalava;12;\n"
       })
   void aJoinedHeaderIsKnownByTheNumbersThatMoveBelowIt(String file) throws IOException {
@@ -440,8 +442,26 @@ class MisreadsTest extends FilesTest {
     assertThat(read(file, "--format=CSV")).hasSize((int) file.lines().count() - 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,brand,size/A-1,Oak,Elm,4/nummer,marke,titel,weite/B-1,Elm,Ash,5",
+        "id,title,brand/A-1,Oak,Elm/article,maker,title/B-1,Elm,Ash",
+        "id,size,code/oak,42,1/tuote,koodi,koko/ash,2,38",
+        "id,title,size/oak,Oak,4/article,title,cost/ash,Ash,5"
+      })
+  void orByBeingWordsWhereTheRowsHaveNumbers(String table) throws IOException {
+    String file = table.replace('/', '\n');
+
+    assertThatThrownBy(() -> read(file)).hasMessageContainingAll("line 3", "another file");
+    assertThat(read(file, "--format=CSV")).hasSize(3);
+  }
+
   @Test
   void wordsMayFollowNumbersInAColumn() throws IOException {
+    assertThat(read("id,title,brand\n1,Oak,Elm\ngiftcard,Gift card,Elm\n2,Ash,Elm\n")).hasSize(3);
+    assertThat(read("id,size,code\nboot,42,9\nhat,none,none\nshoe,43,8\n")).hasSize(3);
+    assertThat(read("id,title,size\na,Boot,42\nb,Hat,S\nc,Shoe,43\nd,1984,A\n")).hasSize(4);
     assertThat(read("id,title,size\na,Boot,42\nb,Hat,S\nc,Cap,M\nd,1984,A5\n")).hasSize(4);
   }
 

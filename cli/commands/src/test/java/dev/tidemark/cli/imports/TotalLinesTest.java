@@ -113,6 +113,41 @@ class TotalLinesTest extends FilesTest {
     assertThat(ids(table, "--total=Total")).containsExactly("a", "b", "c", "d");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,price,stock/a,Oak,4,1/b,Ash,5,2/Total,Cereal,3.5,70",
+        "id,title,stock/Total,Cereal,7/a,Oak,4/b,Ash,5/Total,,16",
+        "id,title,stock/a,Oak,4/Total,Cereal,4/b,Ash,5",
+        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9/Total,,18",
+        "id,title,stock/a,Oak,4/b,Ash,5/Total,,7",
+        "id,stock/a,4/Total,7/b,5/Total,16",
+        "id,stock,_delete/a,4,/b,5,/Total,9,true",
+        "id,title/a,Oak/Total,Cereal"
+      })
+  void aRowWhoseIdIsTheNamedLabelStopsTheImport(String table) {
+    for (String mode : MODES) {
+      assertThatThrownBy(() -> ids(table, mode, "--total=Total"))
+          .hasMessageContainingAll("does not add up", "--no-totals");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,price/A-1,Oak,4/A-2,Ash,5/Average,,4.5",
+        "id,price,stock/A-1,4,1/A-2,5,2/Purata,4.5,1.5",
+        "id,title,stock/oak,Oak,1/ash,Ash,2/Jumlah,Semua,3",
+        "id,title,stock/OAK,Oak,1/ASH,Ash,2/Kokku,Kõik,3"
+      })
+  void aLastLineThatAddsUpUnderAnIdUnlikeTheOthersStopsTheImport(String table) throws IOException {
+    String label = table.replaceAll(".*/([^,]*),.*", "$1");
+
+    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 4", "--total", label);
+    assertThat(ids(table, "--total=" + label)).hasSize(2);
+    assertThat(ids(table, "--no-totals")).hasSize(3);
+  }
+
   @Test
   void aTotalWithoutAnIdCannotBeARow() throws IOException {
     assertThat(ids("title,id,stock/Oak,a,4/Ash,b,5/Total,,9")).containsExactly("a", "b");
@@ -167,6 +202,8 @@ class TotalLinesTest extends FilesTest {
         "id,title,stock/A-1,Oak,1/A-2,Ash,2/A-3,,3",
         "id,title,stock/oak,Oak,1/ash,Ash,2/elm,,3/fir,Fir,1",
         "id,title,stock/oak,Oak,1/ash,Ash,2/elm,Elm,3/fir,Fir,6",
+        "id,stock/A-1,5/A-2,5/giftcard,5",
+        "id,title,stock/A-1,Oak,4/A-2,Ash,6/giftcard,Gift card,5",
         "id,title,stock/A-1,Oak,4/gift card,,4"
       })
   void aRowThatIsASumByChanceIsKept(String table) throws IOException {
@@ -174,9 +211,9 @@ class TotalLinesTest extends FilesTest {
   }
 
   @Test
-  @KnownBug(id = "CLI-38", fails = "Jumlah", limit = "import.md#what-it-reads")
+  @KnownBug(id = "CLI-38", fails = "jumlah", limit = "import.md#what-it-reads")
   void aTotalThatLooksJustLikeARowIsNotImported() throws IOException {
-    assertThat(ids("id,title,stock/oak,Oak,1/ash,Ash,2/Jumlah,Semua,3")).doesNotContain("Jumlah");
+    assertThat(ids("id,title,stock/oak,Oak,1/ash,Ash,2/jumlah,Semua,3")).doesNotContain("jumlah");
   }
 
   private List<String> ids(String table, String... flags) throws IOException {
