@@ -32,6 +32,16 @@ Epochs still stood while no coordinator led, or the leader was paused, so the sa
 
 ## After a move
 
-A tester found the write ignored again if the collection was moved after the outage, since its receipts took only their age in epochs along. Those that the dates show to be past a retry's ten minutes now stay behind (`aRestoredCollectionLeavesSuchAKeyBehind`).
+**Found by** a model that tested the fix above.
 
-**Still open,** with no test. The dates do not move with the receipts. So a key that is moved within its 21 minutes, after a shorter outage, outlasts them by that outage. And in a cell that has just had an outage, a moved key's plain retry can get 410 within its ten minutes. The cure to try is to carry the source's dates along.
+**How it showed.** If the collection was moved after the outage, the write was ignored again. And in a cell that had just had an outage, a moved key's retry got 410 after seven minutes. Without a move, the old key with another body got 409, where the manual says that it is new or gets 410.
+
+**Cause.** A receipt took only its age in epochs along, and its new catalog dated it by its own epochs. The body was compared before the date.
+
+**Fix.** Every receipt that leaves a catalog takes its date along (`AgedReceipt`). A restored collection's keys have dates of their own for each former id, and the few receipts that go with a name have one each. A token shows that a call is a repeat only of a receipt of its own catalog, since another's epochs say nothing. The date is looked at before the body.
+
+The first fix left behind those receipts that were already too old. That missed shorter outages, and trusted a clock to make a key new, so it was taken out.
+
+**Cost.** Up to nine bytes more for each receipt in the log of a restore. The dates are compared across cells, so a cell whose clock is over ten minutes ahead can answer a moved key's retry with 410.
+
+**Test.** In `MovedNameTest`, `outagesOnTheWayDoNotMakeAKeyLastLonger` and the two after it, and `EpochsTest.norIsItTakenForAMistakeIfItHasAnotherBody`. All failed without the fix. They replace `aRestoredCollectionLeavesSuchAKeyBehind`, which tested the mechanism that is gone.

@@ -13,6 +13,7 @@ import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,15 +68,16 @@ public final class CallRules {
       return false;
     }
     Optional<Receipt> receipt = find(catalog, call).or(() -> ofFormat3(catalog, call));
-    if (call.call() instanceof Call.Switch it
-        && bodyIn(catalog, idOf(catalog, it), call)
-            .filter(stamp -> !RecreatedCollections.isOfBody(stamp, call.digest()))
-            .isPresent()) {
-      throw new TidemarkException(ErrorCode.CONFLICT, ANOTHER_BODY);
+    if (call.call() instanceof Call.Switch it) {
+      Optional<Receipt> body = catalog.receipts().find(idOf(catalog, it), bodyText(call));
+      if (body.isPresent() && !RecreatedCollections.isOfBody(body.get().change(), call.digest())) {
+        requireUnexpired(catalog, body.get(), call.token());
+        throw new TidemarkException(ErrorCode.CONFLICT, ANOTHER_BODY);
+      }
     }
     if (receipt.isPresent()) {
-      requireSameCall(catalog, call, receipt.get());
       requireUnexpired(catalog, receipt.get(), call.token());
+      requireSameCall(catalog, call, receipt.get());
       return true;
     }
     if (!missing) {
@@ -302,6 +304,9 @@ public final class CallRules {
       }
       return Optional.empty();
     }
+    if (write.token() != null && mayBeNew(write, write.token(), receipt)) {
+      requireUnexpired(catalog, receipt, write.token());
+    }
     // Format 1 kept the digest of a write in a shared seal in the name of a second receipt.
     long shared = Receipts.key(spec.id(), "share " + write.digest() + " " + write.key());
     if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest())
@@ -318,9 +323,6 @@ public final class CallRules {
           "this was saved as change %d, which has been withdrawn; send it with a new Idempotency-Key, and upload any files again"
               .formatted(receipt.change()));
     }
-    if (write.token() != null && mayBeNew(write, write.token(), receipt)) {
-      requireUnexpired(catalog, receipt, write.token());
-    }
     return Optional.of(new Call.Saved(receipt.change(), true));
   }
 
@@ -336,15 +338,17 @@ public final class CallRules {
    * the receipt shows that it is none ({@code EpochsTest}).
    */
   private static void requireUnexpired(Catalog catalog, Receipt receipt, WriteToken token) {
-    int age = catalog.receipts().ageOf(receipt);
+    OptionalInt age = catalog.receipts().ageOf(receipt);
     boolean beganBefore =
-        !token.lent()
+        age.isPresent()
+            && !token.lent()
             && !token.equals(WriteToken.NONE)
-            && catalog.revisions().pastBreaks(token).epoch() <= catalog.uploadEpoch() - age;
-    if (!beganBefore && catalog.receipts().dates().epochsSince(age) > Receipts.KEPT_EPOCHS) {
+            && catalog.revisions().pastBreaks(token).epoch()
+                <= catalog.uploadEpoch() - age.getAsInt();
+    if (!beganBefore && catalog.receipts().hasOutlasted(receipt)) {
       throw new TidemarkException(
           ErrorCode.FORGOTTEN,
-          "a call with this Idempotency-Key and body has taken effect, too long ago to tell whether this is its repeat. If this is a new call, send it with another key");
+          "a call with this Idempotency-Key has taken effect, too long ago to tell whether this is its repeat. If this is a new call, send it with another key");
     }
   }
 

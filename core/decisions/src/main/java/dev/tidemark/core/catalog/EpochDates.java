@@ -9,7 +9,7 @@ import java.util.List;
  * are grounds for a refusal and never for carrying a call out again ({@code EpochsTest}).
  */
 public final class EpochDates {
-  private static final long UNDATED = 0;
+  static final long UNDATED = 0;
 
   /** By age, as far back as any has a date. */
   private final List<Long> dates;
@@ -36,10 +36,14 @@ public final class EpochDates {
   }
 
   void datePresent(long timeMs) {
-    if (!dates.isEmpty()) {
-      dates.removeFirst();
+    date(0, timeMs);
+  }
+
+  void date(int age, long timeMs) {
+    while (dates.size() <= age) {
+      dates.add(UNDATED);
     }
-    dates.addFirst(timeMs);
+    dates.set(age, timeMs);
   }
 
   public boolean isPresentDated() {
@@ -51,26 +55,23 @@ public final class EpochDates {
     this.epochMs = epochMs;
   }
 
-  /**
-   * The least age of a receipt if outages count, up to the latest date. An epoch takes receipts for
-   * at most {@link Catalog#OPEN_EPOCHS} times its length.
-   */
-  long withOutages(int age, long lengthMs) {
-    List<Long> since = dates.stream().limit(age + 1L).filter(date -> date != UNDATED).toList();
-    long passed = since.isEmpty() ? 0 : (since.getFirst() - since.getLast()) / lengthMs;
-    return Math.max(age, passed - Catalog.OPEN_EPOCHS);
-  }
-
-  /**
-   * How many epochs' time has passed since the epoch of this age began. One without a date counts
-   * from the next that has one.
-   */
-  public long epochsSince(int age) {
+  /** When the epoch of this age began. One without a date counts from the next that has one. */
+  long dateOf(int age) {
     for (int at = Math.min(age, dates.size() - 1); at >= 0; at--) {
       if (dates.get(at) != UNDATED) {
-        return (nowMs - dates.get(at)) / epochMs;
+        return dates.get(at);
       }
     }
-    return 0;
+    return UNDATED;
+  }
+
+  /** How many epochs' time has passed since a date. */
+  long epochsSince(long dateMs) {
+    return dateMs == UNDATED ? 0 : (nowMs - dateMs) / epochMs;
+  }
+
+  /** Whether the present epoch has lasted as long as a retry may take. */
+  public boolean isPresentDrawnOut() {
+    return epochsSince(dateOf(0)) >= Catalog.OPEN_EPOCHS;
   }
 }

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -17,25 +17,42 @@ import java.util.stream.Stream;
  * <p>A receipt's key is a hash of an id and a text, so it can be neither traced to its collection
  * nor computed for another id. A restore therefore takes all its source's recent receipts that can
  * be the collection's. They are kept apart, since other collections here may have the ids that
- * others had there, and they expire when they would have.
+ * others had there, and they expire when they would have. They keep their own {@link EpochDates},
+ * since an outage here or there says nothing of the other place ({@code MovedNameTest}).
  */
 public final class InheritedKeys {
   /** The receipts of the catalog in which collection {@code id} had {@code formerId}. */
-  public record Image(long id, long formerId, List<ReceiptBucket.Image> table) {}
+  public record Image(long id, long formerId, List<ReceiptBucket.Image> table, List<Long> dates) {}
 
   /** Those of them that a restore takes along. */
   public record Legacy(long formerId, Supplier<Stream<AgedReceipt>> receipts) {}
 
+  private record Former(ReceiptTable table, EpochDates dates) {
+    Former(List<ReceiptBucket.Image> table, List<Long> dates) {
+      this(new ReceiptTable(table), new EpochDates(dates));
+    }
+
+    void put(AgedReceipt receipt) {
+      table.put(receipt);
+      dates.date(receipt.age(), receipt.dateMs());
+    }
+
+    void startEpoch() {
+      table.startEpoch();
+      dates.startEpoch();
+    }
+  }
+
   /** By a collection's id, and then by its former one. */
-  private final Map<Long, Map<Long, ReceiptTable>> tables = new LinkedHashMap<>();
+  private final Map<Long, Map<Long, Former>> tables = new LinkedHashMap<>();
 
   private long size;
 
   InheritedKeys(List<Image> image) {
     for (Image each : image) {
-      var table = new ReceiptTable(each.table());
-      tables.computeIfAbsent(each.id(), _ -> new LinkedHashMap<>()).put(each.formerId(), table);
-      size += table.size();
+      var former = new Former(each.table(), each.dates());
+      tables.computeIfAbsent(each.id(), _ -> new LinkedHashMap<>()).put(each.formerId(), former);
+      size += former.table().size();
     }
   }
 
@@ -43,22 +60,24 @@ public final class InheritedKeys {
     var image = new ArrayList<Image>();
     tables.forEach(
         (id, own) ->
-            own.forEach((former, table) -> image.add(new Image(id, former, table.image()))));
+            own.forEach(
+                (formerId, it) ->
+                    image.add(new Image(id, formerId, it.table().image(), it.dates().image()))));
     return image;
   }
 
   void put(CatalogRecord.KeysInherited some) {
-    ReceiptTable table =
+    Former former =
         tables
             .computeIfAbsent(some.id(), _ -> new LinkedHashMap<>())
-            .computeIfAbsent(some.formerId(), _ -> new ReceiptTable(List.of()));
-    some.receipts().forEach(table::put);
+            .computeIfAbsent(some.formerId(), _ -> new Former(List.of(), List.of()));
+    some.receipts().forEach(former::put);
     size += some.receipts().size();
   }
 
   Optional<Receipt> find(long id, String text) {
-    for (Map.Entry<Long, ReceiptTable> former : tablesOf(id).entrySet()) {
-      Receipt receipt = former.getValue().find(Receipts.key(former.getKey(), text));
+    for (Map.Entry<Long, Former> former : tablesOf(id).entrySet()) {
+      Receipt receipt = former.getValue().table().find(Receipts.key(former.getKey(), text));
       if (receipt != null) {
         return Optional.of(receipt);
       }
@@ -69,28 +88,34 @@ public final class InheritedKeys {
   /** A writer's highest {@link WriterWindows floor} in the collection's former catalogs. */
   long floorOf(long id, String writer) {
     long floor = 0;
-    for (ReceiptTable table : tablesOf(id).values()) {
-      Receipt receipt = table.find(WriterWindows.floorKey(writer));
+    for (Former former : tablesOf(id).values()) {
+      Receipt receipt = former.table().find(WriterWindows.floorKey(writer));
       floor = Math.max(floor, receipt == null ? 0 : receipt.change());
     }
     return floor;
   }
 
   /** The latest comes first: a key that one restore lost may have been saved again after it. */
-  private Map<Long, ReceiptTable> tablesOf(long id) {
+  private Map<Long, Former> tablesOf(long id) {
     return tables.getOrDefault(id, Map.of());
   }
 
-  Stream<ReceiptTable> tables() {
-    return tables.values().stream().flatMap(own -> own.values().stream());
+  /** When the epoch of one of these receipts began. */
+  long dateOf(Receipt found) {
+    return tables.values().stream()
+        .flatMap(own -> own.values().stream())
+        .filter(it -> found.equals(it.table().find(found.key())))
+        .mapToLong(it -> it.dates().dateOf(it.table().ageOf(found.key())))
+        .max()
+        .orElse(EpochDates.UNDATED);
   }
 
   void startEpoch() {
     size = 0;
-    for (Map<Long, ReceiptTable> own : tables.values()) {
-      own.values().forEach(ReceiptTable::startEpoch);
-      own.values().removeIf(table -> table.size() == 0);
-      size += own.values().stream().mapToLong(ReceiptTable::size).sum();
+    for (Map<Long, Former> own : tables.values()) {
+      own.values().forEach(Former::startEpoch);
+      own.values().removeIf(it -> it.table().size() == 0);
+      size += own.values().stream().mapToLong(it -> it.table().size()).sum();
     }
     tables.values().removeIf(Map::isEmpty);
   }
@@ -102,38 +127,48 @@ public final class InheritedKeys {
   /**
    * What a collection of {@code source} takes along when it is restored, the latest first.
    *
-   * @param epochsSince how many upload epochs' time has passed since the image was taken
+   * @param takenAtMs the time of day at which the image was taken
    */
   public static List<Legacy> of(
-      CatalogImage source, CollectionState state, long epochsSince, long epochMs) {
+      CatalogImage source, CollectionState state, long takenAtMs, long nowMs, long epochMs) {
     var receipts = new Receipts(source.receipts());
     long id = state.spec().id();
+    int since = Math.clamp((nowMs - takenAtMs) / epochMs, 0, Receipts.KEPT_EPOCHS);
 
-    int since = Math.clamp(epochsSince, 0, Receipts.KEPT_EPOCHS);
-    // One that an outage has kept past a retry's time would pass for young in its new catalog.
-    IntPredicate isRecent =
-        age ->
-            age + since <= Receipts.RECENT_EPOCHS
-                && receipts.dates().withOutages(age, epochMs) <= Math.max(age, Catalog.OPEN_EPOCHS);
+    var own = new Former(receipts.allInTable(), receipts.dates());
     return Stream.concat(
-            Stream.of(Map.entry(id, receipts.allInTable())),
-            receipts.inherited().tablesOf(id).entrySet().stream())
+            Stream.of(Map.entry(id, own)), receipts.inherited().tablesOf(id).entrySet().stream())
         .map(
-            each ->
-                new Legacy(
-                    each.getKey(), () -> possiblyOf(state, each.getValue(), since, isRecent)))
+            each -> {
+              Former from = each.getValue();
+              // Below feature level 2 no epoch had a date.
+              IntToLongFunction dateOf =
+                  age ->
+                      from.dates().dateOf(age) == EpochDates.UNDATED
+                          ? takenAtMs - (age + 1) * epochMs
+                          : from.dates().dateOf(age);
+              return new Legacy(
+                  each.getKey(), () -> possiblyOf(state, from.table(), since, dateOf));
+            })
         .toList();
   }
 
   /** A switch's receipts have its family as their digest, and a writer's floor has none. */
   private static Stream<AgedReceipt> possiblyOf(
-      CollectionState state, ReceiptTable table, int since, IntPredicate isRecent) {
+      CollectionState state, ReceiptTable table, int since, IntToLongFunction dateOf) {
     long ofSwitches = Receipts.family(state.spec().name());
     long last = state.counters().change();
     return table
         .recent(digest -> digest != CallRules.OF_FILE)
-        .filter(it -> isRecent.test(it.age()))
+        .filter(it -> it.age() + since <= Receipts.RECENT_EPOCHS)
         .filter(it -> it.change() <= last || it.digest() == ofSwitches || it.digest() == 0)
-        .map(it -> new AgedReceipt(it.key(), it.digest(), it.change(), it.age() + since));
+        .map(
+            it ->
+                new AgedReceipt(
+                    it.key(),
+                    it.digest(),
+                    it.change(),
+                    it.age() + since,
+                    dateOf.applyAsLong(it.age())));
   }
 }

@@ -144,8 +144,9 @@ public final class NameGuards {
   }
 
   /**
-   * A fence holds a revision of its own cell, so here it takes the next one. A name that has been
-   * here before may have a receipt twice, and each move would double those.
+   * A fence holds a revision of its own cell, so here it takes the next one. It needs no date, as
+   * it only refuses. A name that has been here before may have a receipt twice, and each move would
+   * double those.
    */
   private static Stream<AgedReceipt> renumbered(
       Catalog catalog, String name, List<AgedReceipt> receipts) {
@@ -153,10 +154,11 @@ public final class NameGuards {
     long firstGood = catalog.token().revision() + 1;
     var youngest = new LinkedHashMap<Long, AgedReceipt>();
     for (AgedReceipt each : receipts) {
-      long change = each.digest() == ofFences ? firstGood : each.change();
       youngest.merge(
           each.key(),
-          new AgedReceipt(each.key(), each.digest(), change, each.age()),
+          each.digest() == ofFences
+              ? new AgedReceipt(each.key(), ofFences, firstGood, each.age(), EpochDates.UNDATED)
+              : each,
           (one, other) -> one.age() < other.age() ? one : other);
     }
     return youngest.values().stream();

@@ -20,6 +20,6 @@ public record Receipt(long key, long digest, long change) {
   }
 
   AgedReceipt aged(int age) {
-    return new AgedReceipt(key, digest, change, age);
+    return new AgedReceipt(key, digest, change, age, EpochDates.UNDATED);
   }
 }

@@ -10,9 +10,11 @@ import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -47,9 +49,10 @@ public final class Receipts {
       List<WriterWindows.Image> windows,
       StagedReceipts staged,
       List<InheritedKeys.Image> inherited,
-      List<Long> dates) {
+      List<Long> dates,
+      Map<Long, Long> adoptedDates) {
     public static final Image EMPTY =
-        new Image(List.of(), List.of(), StagedReceipts.NONE, List.of(), List.of());
+        new Image(List.of(), List.of(), StagedReceipts.NONE, List.of(), List.of(), Map.of());
 
     /** Formats 1 to 4 have each epoch's receipts as (key, digest, change), oldest epoch first. */
     @SuppressWarnings("ArrayRecordComponent") // It is only read.
@@ -80,7 +83,8 @@ public final class Receipts {
           windows,
           staged,
           inherited,
-          dates);
+          dates,
+          adoptedDates);
     }
   }
 
@@ -88,6 +92,10 @@ public final class Receipts {
   private final WriterWindows windows;
   private final InheritedKeys inherited;
   private final EpochDates dates;
+
+  /** By key, for the receipts in the table that were made in another cell's epochs. */
+  private final Map<Long, Long> adoptedDates;
+
   private StagedReceipts staged;
 
   // Only a planner sets a limit and refuses calls. No image has these three.
@@ -104,10 +112,17 @@ public final class Receipts {
     staged = image.staged();
     inherited = new InheritedKeys(image.inherited());
     dates = new EpochDates(image.dates());
+    adoptedDates = new LinkedHashMap<>(image.adoptedDates());
   }
 
   Image image() {
-    return new Image(table.image(), windows.image(), staged, inherited.image(), dates.image());
+    return new Image(
+        table.image(),
+        windows.image(),
+        staged,
+        inherited.image(),
+        dates.image(),
+        new LinkedHashMap<>(adoptedDates));
   }
 
   public void stage(StagedReceipts more) {
@@ -141,13 +156,27 @@ public final class Receipts {
     return find(key(id, text)).or(() -> inherited.find(id, text));
   }
 
-  /** How many epochs have begun since a receipt that was found here was put. */
-  int ageOf(Receipt found) {
-    return Stream.concat(Stream.of(table), inherited.tables())
-        .filter(each -> found.equals(each.find(found.key())))
-        .mapToInt(each -> each.ageOf(found.key()))
-        .findFirst()
-        .orElse(0);
+  /**
+   * How many epochs have begun since a receipt that was found here was made. There is no answer for
+   * one that has come from another catalog, whose epochs and outages were not this one's.
+   */
+  OptionalInt ageOf(Receipt found) {
+    if (found.equals(windows.find(found.key()))) {
+      return OptionalInt.of(0);
+    }
+    return found.equals(table.find(found.key())) && !adoptedDates.containsKey(found.key())
+        ? OptionalInt.of(table.ageOf(found.key()))
+        : OptionalInt.empty();
+  }
+
+  /** Whether the dates show that a receipt that was found here should have expired by now. */
+  boolean hasOutlasted(Receipt found) {
+    OptionalInt age = ageOf(found);
+    long dateMs =
+        age.isPresent()
+            ? dates.dateOf(age.getAsInt())
+            : adoptedDates.getOrDefault(found.key(), inherited.dateOf(found));
+    return dates.epochsSince(dateMs) > KEPT_EPOCHS;
   }
 
   public EpochDates dates() {
@@ -174,7 +203,9 @@ public final class Receipts {
 
   /** Those in the table that have such a digest, and are worth taking to another catalog. */
   Stream<AgedReceipt> recent(LongPredicate digests) {
-    return table.recent(digests);
+    return table
+        .recent(digests)
+        .map(it -> it.dated(adoptedDates.getOrDefault(it.key(), dates.dateOf(it.age()))));
   }
 
   /** Moves the windows' receipts and floors to the table, and gives that. */
@@ -185,6 +216,9 @@ public final class Receipts {
 
   void adopt(AgedReceipt other) {
     table.put(other);
+    if (other.dateMs() != EpochDates.UNDATED) {
+      adoptedDates.merge(other.key(), other.dateMs(), Math::max);
+    }
   }
 
   public long limit() {
@@ -208,6 +242,7 @@ public final class Receipts {
     table.startEpoch();
     inherited.startEpoch();
     dates.startEpoch();
+    adoptedDates.keySet().removeIf(key -> table.find(key) == null);
     charged.clear();
     chargedInAll = 0;
   }

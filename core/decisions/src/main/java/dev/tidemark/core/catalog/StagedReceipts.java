@@ -44,6 +44,7 @@ public record StagedReceipts(long attempt, List<ReceiptBucket.Image> buckets) {
             backup.receipts().windows(),
             NONE,
             backup.receipts().inherited(),
-            backup.receipts().dates()));
+            backup.receipts().dates(),
+            backup.receipts().adoptedDates()));
   }
 }

@@ -160,12 +160,12 @@ public final class Planner {
    * that an outage has drawn out is ended, so that new receipts do not share its date.
    */
   public void setTimeOfDay(long timeMs) {
+    EpochDates dates = state.catalog().receipts().dates();
+    dates.setClock(timeMs, state.settings().epochMs());
     if (state.catalog().level() < FeatureLevels.SECOND || !state.catalog().hasHadCollections()) {
       return;
     }
-    EpochDates dates = state.catalog().receipts().dates();
-    dates.setClock(timeMs, state.settings().epochMs());
-    if (dates.epochsSince(0) >= Catalog.OPEN_EPOCHS) {
+    if (dates.isPresentDrawnOut()) {
       nextEpochAt = state.now();
       var _ = startDueEpochs();
     }

@@ -3,7 +3,6 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.InheritedKeys;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
@@ -77,16 +76,16 @@ class EpochsTest {
   }
 
   @Test
-  void aRestoredCollectionLeavesSuchAKeyBehind() {
+  void norIsItTakenForAMistakeIfItHasAnotherBody() {
     rig.addNodes(1, 100 * Rig.MB);
     rig.create("shop", 1, 1);
     write("nightly", rig.log.token());
+    assertThatThrownBy(() -> write("nightly", 8, WriteToken.NONE))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
     failOverAfter(23 * EPOCH_MS);
-    long recent = write("order-7", rig.log.token()).change();
 
-    assertThat(InheritedKeys.of(rig.log.image(), rig.state("shop"), 0, EPOCH_MS))
-        .flatMap(keys -> keys.receipts().get().map(receipt -> receipt.change()).toList())
-        .containsExactly(recent);
+    assertThatThrownBy(() -> write("nightly", 8, WriteToken.NONE))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.FORGOTTEN);
   }
 
   @Test
@@ -105,6 +104,10 @@ class EpochsTest {
   }
 
   private Call.Saved write(String key, WriteToken token) {
+    return write(key, 7, token);
+  }
+
+  private Call.Saved write(String key, long body, WriteToken token) {
     if (rig.nodes.isEmpty()) {
       rig.addNodes(1, 100 * Rig.MB);
     }
@@ -113,7 +116,7 @@ class EpochsTest {
           rig.planner.setTimeOfDay(NOON_MS + nowMs);
           rig.settle();
         });
-    var write = new Call.Write(key, 7, token, null, null, false);
+    var write = new Call.Write(key, body, token, null, null, false);
     return rig.call(
         Call.Submit.of(
             rig.state("shop").newestSpec(), List.of(write), rig.seal("shop", 1_000), false));

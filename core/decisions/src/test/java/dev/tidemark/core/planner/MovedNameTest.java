@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -351,6 +352,67 @@ class MovedNameTest {
     service.passEpochs(Receipts.KEPT_EPOCHS + 1 - Catalog.OPEN_EPOCHS);
     assertThat(writePlainly("saved").repeated()).isFalse();
     assertThat(writePlainly("fenced").repeated()).isFalse();
+  }
+
+  /** A write's key goes with its backup, and another call's by way of the first cell. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "6, 0", "9, 9", "23, 0", "0, 23"})
+  void outagesOnTheWayDoNotMakeAKeyLastLonger(int inEast, int inWest) {
+    recreateIn("east");
+    service.passMinutes(0);
+    writePlainly("nightly");
+    assertThat(createsAgain()).isTrue();
+    service.passMinutes(inEast, "east");
+    moveTo("west");
+    service.passMinutes(inWest, "west");
+    moveTo("first");
+    service.passMinutes(Math.max(0, 21 - inEast - inWest));
+    service.failOver("first");
+    service.passMinutes(0);
+
+    assertNewOrForgotten(() -> createsAgain());
+    assertNewOrForgotten(() -> !writePlainly("nightly").repeated());
+  }
+
+  @Test
+  void aTokenOfItsNewCellDoesNotShowThatACallIsARepeat() {
+    recreateIn("east");
+    service.passMinutes(0);
+    writePlainly("nightly");
+    service.passMinutes(8, "east");
+    moveTo("west");
+    WriteToken token = service.cell("west").log.token();
+    service.passMinutes(13, "west");
+
+    assertNewOrForgotten(() -> !write("nightly", token, null).repeated());
+  }
+
+  @Test
+  void anOutageOfItsNewCellDoesNotMakeAKeyOld() {
+    recreateIn("west");
+    recreateIn("east");
+    service.passMinutes(18, "west");
+    writePlainly("recent");
+    createsAgain();
+    service.passMinutes(5, "west");
+    moveTo("west");
+
+    assertThat(writePlainly("recent").repeated()).isTrue();
+    assertThat(createsAgain()).isFalse();
+  }
+
+  private static void assertNewOrForgotten(BooleanSupplier takesEffect) {
+    assertThat(refusalOf(() -> assertThat(takesEffect.getAsBoolean()).as("took effect").isTrue()))
+        .isIn(null, ErrorCode.FORGOTTEN);
+  }
+
+  /** Whether a call that always has the same key and body is taken for a new one. */
+  private boolean createsAgain() {
+    Rig rig = service.homeOf(SHOP);
+    Call.Create create = CREATE.at(service.bind(SHOP, null));
+    WriteToken before = rig.log.token();
+    rig.call(new Call.Guarded<>(create, "ensure", 1, before), PATIENCE_MS);
+    return rig.log.token().revision() > before.revision();
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.Random;
 final class Service {
   static final List<String> CELLS = List.of("first", "east", "west");
   private static final long BASE = 1L << 40;
+  private static final long EPOCH_MS = PlannerSettings.DEFAULTS.epochMs();
 
   private final Map<String, Rig> rigs = new LinkedHashMap<>();
 
@@ -33,6 +34,8 @@ final class Service {
 
   /** Draws the faults of calls between cells, if they are to have any. */
   Random faults;
+
+  private long timeOfDayMs = 43_200_000;
 
   /** Each cell is {@code epochsApart} older than the one before it. */
   Service(int epochsApart) {
@@ -113,6 +116,29 @@ final class Service {
     beat();
   }
 
+  /** Lets the time of day pass too. The cells that are {@code down} have no leader meanwhile. */
+  void passMinutes(int minutes, String... down) {
+    showTimeOfDay(List.of());
+    for (int minute = 0; minute < minutes; minute++) {
+      timeOfDayMs += EPOCH_MS;
+      CELLS.stream()
+          .filter(name -> !List.of(down).contains(name))
+          .forEach(name -> cell(name).pass(EPOCH_MS));
+      showTimeOfDay(List.of(down));
+    }
+    showTimeOfDay(List.of());
+    beat();
+  }
+
+  private void showTimeOfDay(List<String> down) {
+    for (String name : CELLS) {
+      if (!down.contains(name)) {
+        cell(name).planner.setTimeOfDay(timeOfDayMs);
+        cell(name).settle();
+      }
+    }
+  }
+
   Call.Home bind(String name, String wanted) {
     while (true) {
       try {
@@ -163,7 +189,9 @@ final class Service {
     SavedCollection saved = SavedCollection.of(backup, name).orElseThrow();
     RestoreStep.Progress lease = take(new RestoreStep.Begin(name), cell);
     long id = lease.id();
-    for (InheritedKeys.Legacy each : InheritedKeys.of(backup, saved.state(), epochsSince, 60_000)) {
+    long takenAtMs = timeOfDayMs - epochsSince * EPOCH_MS;
+    for (InheritedKeys.Legacy each :
+        InheritedKeys.of(backup, saved.state(), takenAtMs, timeOfDayMs, EPOCH_MS)) {
       var keys =
           new CatalogRecord.KeysInherited(id, each.formerId(), each.receipts().get().toList());
       take(new RestoreStep.Inherit(name, keys, keys.receipts().size()), cell);

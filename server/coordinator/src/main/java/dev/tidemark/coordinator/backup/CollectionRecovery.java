@@ -87,8 +87,8 @@ public record CollectionRecovery(
       var _ = Periodic.schedule(renewals, renew, RENEWAL_MS, RENEWAL_MS, TimeUnit.MILLISECONDS);
       source.requireUndamaged(Transfers.run(files, objects -> copy(objects, names)));
       if (lease.epochMs() > 0) {
-        long epochs = (System.currentTimeMillis() - takenAtMs) / lease.epochMs();
-        InheritedKeys.of(image, saved.state(), epochs, lease.epochMs())
+        InheritedKeys.of(
+                image, saved.state(), takenAtMs, System.currentTimeMillis(), lease.epochMs())
             .forEach(each -> inherit(name, lease.id(), each));
       }
     }
