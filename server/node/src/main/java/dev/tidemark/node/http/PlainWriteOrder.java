@@ -1,4 +1,7 @@
 package dev.tidemark.node.http;
+import java.util.stream.Stream;
+import java.util.Collection;
+import java.util.List;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -30,7 +33,6 @@ final class PlainWriteOrder {
   private static final Set<String> OF_ANY_ROW =
       Set.of("delete_rows", "draft_delete_rows", "rollback");
 
-  /** A draft's writes count as its collection's. */
   private record Place(String collection, long number) {}
 
   private final NavigableMap<Place, Write> unanswered =
@@ -53,7 +55,7 @@ final class PlainWriteOrder {
     if (request.writeToken() != null) {
       return call.handler().apply(request);
     }
-    var place = new Place(DraftName.owner(request.collection()), arrivals.incrementAndGet());
+    var place = new Place(request.collection(), arrivals.incrementAndGet());
     if (!call.takesRows()) {
       return turn(place, null, request).thenCompose(call.handler());
     }
@@ -70,21 +72,37 @@ final class PlainWriteOrder {
 
   /** Completes on the request's own event loop. */
   private CompletableFuture<Request> turn(Place place, @Nullable Write own, Request request) {
-    var earlier = unanswered.subMap(new Place(place.collection(), 0), true, place, false);
-    return earlier.isEmpty()
+    List<Collection<Write>> earlier = before(place);
+    return earlier.stream().allMatch(Collection::isEmpty)
         ? CompletableFuture.completedFuture(request)
         : CompletableFuture.runAsync(
-                () -> await(earlier.descendingMap().values(), own), Thread::startVirtualThread)
+                () -> await(earlier, own), Thread::startVirtualThread)
             .thenApplyAsync(_ -> request, request.origin().caller().channel().eventLoop());
   }
 
-  private void await(Iterable<Write> earlier, @Nullable Write own) {
+  /**
+   * A collection's write reaches its drafts, so their writes wait for it. A draft's write changes
+   * no other rows than its own, and a rebuild would hold up the live feed if that waited for it.
+   */
+  private List<Collection<Write>> before(Place place) {
+    return Stream.of(place.collection(), DraftName.owner(place.collection()))
+        .distinct()
+        .map(
+            name ->
+                unanswered
+                    .subMap(new Place(name, 0), true, new Place(name, place.number()), false)
+                    .descendingMap()
+                    .values())
+        .toList();
+  }
+
+  private void await(List<Collection<Write>> earlier, @Nullable Write own) {
     long deadline = System.nanoTime() + LONGEST_WAIT.toNanos();
-    for (Write other : earlier) {
-      if (other.holdsUp(own) && !other.isAnsweredBy(deadline)) {
-        throw new TidemarkException(
-            ErrorCode.OVERLOADED, "earlier writes of these rows are still under way on this node");
-      }
+    if (earlier.stream()
+        .flatMap(Collection::stream)
+        .anyMatch(other -> other.holdsUp(own) && !other.isAnsweredBy(deadline))) {
+      throw new TidemarkException(
+          ErrorCode.OVERLOADED, "earlier writes of these rows are still under way on this node");
     }
   }
 

@@ -77,6 +77,27 @@ class PlainWriteOrderTest {
         .containsOnly(200);
   }
 
+  @Test
+  void aDraftsWriteHoldsUpNeitherItsCollectionNorAnotherDraft() throws Exception {
+    var draftsHasCome = new CompletableFuture<Boolean>();
+    var service =
+        new SampleService() {
+          @Override
+          public CompletableFuture<Long> write(String collection, Lines rows, Arrival arrival) {
+            return draftsHasCome.complete(true) ? slow : super.write(collection, rows, arrival);
+          }
+        };
+    String drafts = "POST /v1/collections/shop/drafts/";
+    try (var other = new TestServer(service);
+        Socket _ = other.open(TestServer.request(drafts + "nightly/rows", ROW))) {
+      draftsHasCome.get(30, TimeUnit.SECONDS);
+
+      assertThat(List.of(other.send(ROWS, ROW), other.send(drafts + "other/rows", ROW)))
+          .extracting(TestServer.Response::status)
+          .containsOnly(200);
+    }
+  }
+
   private List<String> orderWith(TestServer through, String line, String body, long chanceMs)
       throws Exception {
     try (Socket newer = through.open(TestServer.request(line, body))) {

@@ -1,0 +1,13 @@
+# CALL-27: a plain write to a draft held up its collection's writes
+
+**Found by** a model that tested the fix of [CALL-21](CALL-21.md), which caused it. Rank 2.
+
+**How it showed.** Bulk rows went to `shop/nightly` over plain HTTP while a feed patched the same ids in `shop`. The patches took 8 s at the median, and three of eight got 429. While the store hung, all got 429.
+
+**Cause.** `PlainWriteOrder` kept one queue for a collection and its drafts.
+
+**Fix.** A write waits only for earlier ones that change the same rows: those of its own collection or draft, and for a draft those of its collection.
+
+**Cost.** A draft's write whose hang-up is late can again be saved after a newer write of the collection. In a copy that follows, it then lies on top, as any later write of that draft does. The collection's own rows change only at a publish.
+
+**Test.** `PlainWriteOrderTest.aDraftsWriteHoldsUpNeitherItsCollectionNorAnotherDraft`, which got 429 without the fix.
