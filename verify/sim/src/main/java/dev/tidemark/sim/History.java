@@ -578,6 +578,16 @@ final class History {
         .collect(Collectors.toSet());
   }
 
+  /** What each shard's saved rows take, without deleted ones. */
+  long[] liveBytes(CollectionSpec spec) {
+    Truth truth = truth(spec);
+    long[] byShard = new long[truth.digests.lastEntry().getValue().length];
+    for (Row row : truth.latest.values()) {
+      byShard[row.shard(byShard.length)] += row.delete() ? 0 : row.bytes();
+    }
+    return byShard;
+  }
+
   long newestSeen(String collection) {
     return seen.getOrDefault(collection, 0L);
   }

@@ -131,6 +131,7 @@ final class Log {
       batch.records().forEach(record -> sim.trace("log", record::toString));
     } else if (accepted) {
       batch.records().forEach(sim.history::committed);
+      sim.loads.committed();
     }
     outcome.accept(accepted);
   }

@@ -38,6 +38,7 @@ final class Simulation {
   final History history;
   boolean sendsHints;
   final LengthCheck lengths = new LengthCheck();
+  final LoadCheck loads = new LoadCheck(this);
   final BarrierCheck barrier;
   final Convergence convergence;
   final Client client;

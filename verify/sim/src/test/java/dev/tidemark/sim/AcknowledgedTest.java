@@ -9,7 +9,9 @@ import dev.tidemark.model.Residency;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class AcknowledgedTest extends Script {
   private static final long BUDGET = 20 * MB;
+  private static final int STEPS = 300;
   private static final long ROW = 20_000;
   private static final List<String> SLEEPERS = List.of("a", "b");
   private static final List<String> ALL = List.of(SHOP, "a", "b");
@@ -43,6 +46,34 @@ class AcknowledgedTest extends Script {
   @ParameterizedTest
   @MethodSource("seeds")
   void allThatWasAcknowledgedCanLoadOrWake(long seed) {
+    work(seed, STEPS);
+
+    assertThat(sim.tally.refusedWrites).isPositive();
+    requireAllServed();
+  }
+
+  /** The property {@code sim.everyStep} asks for all, where four of each seed's are usual. */
+  static Stream<Arguments> cuts() {
+    int gap = Boolean.getBoolean("sim.everyStep") ? 1 : STEPS / 4;
+    return seeds()
+        .boxed()
+        .flatMap(
+            seed ->
+                IntStream.iterate(new Dice(seed).between(1, gap), at -> at < STEPS, at -> at + gap)
+                    .mapToObj(steps -> Arguments.of(seed, steps)));
+  }
+
+  /** Later deletes and rollbacks could make the room that a step lacked, so here none follow. */
+  @ParameterizedTest
+  @MethodSource("cuts")
+  void alsoIfTheWorkEndsAfterAnEarlierStep(long seed, int steps) {
+    patches = seed % 2 == 0;
+    work(seed, steps);
+
+    requireAllServed();
+  }
+
+  private void work(long seed, int steps) {
     var dice = new Dice(seed);
     sim.client.appends = true;
     cluster(2, BUDGET);
@@ -52,7 +83,7 @@ class AcknowledgedTest extends Script {
     }
     keepSearching(1_000, ALL.toArray(String[]::new));
 
-    for (int step = 0; step < 300; step++) {
+    for (int step = 0; step < steps; step++) {
       act(dice, dice.pick(ALL), dice.pick(sim.nodes));
       if (patches && dice.chance(0.3)) {
         patch(dice.pick(ALL), dice.between(0, ids + 1));
@@ -64,8 +95,9 @@ class AcknowledgedTest extends Script {
             .isLessThanOrEqualTo(BUDGET * 96 / 100);
       }
     }
+  }
 
-    assertThat(sim.tally.refusedWrites).isPositive();
+  private void requireAllServed() {
     run(10 * SECOND);
     sim.clock.repeat(() -> 500, sim.convergence::endDrains);
     settle();

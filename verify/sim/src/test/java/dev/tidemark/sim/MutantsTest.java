@@ -196,6 +196,22 @@ class MutantsTest {
   }
 
   @Test
+  void savingWhatCannotLoad() throws Exception {
+    assertFails(neverRefusing().run(Trials.Overfilled.class), "no copy of shards");
+  }
+
+  @Test
+  void savingWhatCannotWake() throws Exception {
+    assertFails(neverRefusing().run(Trials.OverfilledSleeper.class), "cannot wake");
+  }
+
+  private Mutant neverRefusing() throws IOException {
+    String start = "List<Lack> lacks(Growth growth) {";
+    return new Mutant(
+        folder, "planner/memory/RoomCheck.java", start, start + "if (true) return List.of();");
+  }
+
+  @Test
   void takingAFailedFreeForDone() throws Exception {
     var mutant =
         new Mutant(

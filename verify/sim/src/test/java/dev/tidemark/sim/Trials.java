@@ -1,8 +1,11 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Residency;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** What a {@link Mutant} is put through. Each trial gives its first failure, or "passed". */
 final class Trials {
@@ -25,6 +28,34 @@ final class Trials {
       }
     }
     return "passed";
+  }
+
+  private static String overfilled(Residency residency) {
+    return of(
+        new Script() {},
+        script -> {
+          script.cluster(1, 20 * Script.MB);
+          var spec = Client.spec(Script.SHOP, 1, 1).withResidency(residency);
+          script.sim.call(new Call.Create(spec, 0));
+          for (int id = 0; id < 30; id++) {
+            script.write(Script.SHOP, IntStream.of(id), Script.MB);
+            script.run(Script.SECOND);
+          }
+        });
+  }
+
+  static final class Overfilled implements Supplier<String> {
+    @Override
+    public String get() {
+      return overfilled(Residency.MEMORY);
+    }
+  }
+
+  static final class OverfilledSleeper implements Supplier<String> {
+    @Override
+    public String get() {
+      return overfilled(Residency.ON_DEMAND);
+    }
   }
 
   static final class RandomSeeds implements Supplier<String> {

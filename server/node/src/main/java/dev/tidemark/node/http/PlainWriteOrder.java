@@ -1,7 +1,4 @@
 package dev.tidemark.node.http;
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.List;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,13 +8,16 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +75,7 @@ final class PlainWriteOrder {
     List<Collection<Write>> earlier = before(place);
     return earlier.stream().allMatch(Collection::isEmpty)
         ? CompletableFuture.completedFuture(request)
-        : CompletableFuture.runAsync(
-                () -> await(earlier, own), Thread::startVirtualThread)
+        : CompletableFuture.runAsync(() -> await(earlier, own), Thread::startVirtualThread)
             .thenApplyAsync(_ -> request, request.origin().caller().channel().eventLoop());
   }
 
