@@ -6,6 +6,8 @@
   </appender>
   <logger name="dev.tidemark.feeder" level="INFO"/>
   <logger name="org.apache.kafka.clients" level="WARN"/>
+  <!-- It would report each poll that PollLimit ends as an error. -->
+  <logger name="org.apache.kafka.clients.consumer.internals.CompletedFetch" level="OFF"/>
   <root level="ERROR">
     <appender-ref ref="console"/>
   </root>

@@ -16,13 +16,13 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Reads what any partition has at any offset now. */
 final class Cursor {
   static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private final PollLimit limit = new PollLimit();
   private final Supplier<Consumer<String, byte[]>> connect;
   private Consumer<String, byte[]> consumer;
   private final Map<TopicPartition, Long> prefetched = new HashMap<>();
@@ -30,7 +30,7 @@ final class Cursor {
   private Cursor(Properties kafka, Map<String, String> more) {
     var settings = new HashMap<>(more);
     settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "0");
-    connect = () -> consumer(kafka, settings);
+    connect = () -> consumer(kafka, settings, limit);
     consumer = connect.get();
   }
 
@@ -50,7 +50,7 @@ final class Cursor {
   }
 
   /** One that joins no group, and never moves by itself. */
-  static Consumer<String, byte[]> consumer(Properties kafka, Map<String, String> more) {
+  static Consumer<String, byte[]> consumer(Properties kafka, Map<String, String> more, PollLimit limit) {
     var settings = new Properties();
     settings.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "10000");
     settings.putAll(kafka);
@@ -60,7 +60,7 @@ final class Cursor {
     settings.setProperty(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     settings.setProperty(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
     settings.putAll(more);
-    return new KafkaConsumer<>(settings, new StringDeserializer(), new ByteArrayDeserializer());
+    return new KafkaConsumer<>(settings, new StringDeserializer(), limit);
   }
 
   /**
@@ -74,21 +74,21 @@ final class Cursor {
     return connect.get();
   }
 
-  /** Gives a chunk of at least one offset. */
-  Chunk read(TopicPartition partition, long from) {
+  /** Gives a chunk of at least one offset, that passes {@code maxBytes} by at most one record. */
+  Chunk read(TopicPartition partition, long from, long maxBytes) {
     consumer.assign(List.of(partition));
     if (Objects.equals(prefetched.get(partition), from)) {
       // The consumer fetched this ahead at its last poll, and the log may have changed since.
-      var _ = fetch(partition, from);
+      var _ = fetch(partition, from, maxBytes);
     }
-    return fetch(partition, from);
+    return fetch(partition, from, maxBytes);
   }
 
-  private Chunk fetch(TopicPartition partition, long from) {
+  private Chunk fetch(TopicPartition partition, long from, long maxBytes) {
     consumer.seek(partition, from);
     List<ConsumerRecord<String, byte[]>> records;
     try {
-      records = consumer.poll(PATIENCE).records(partition);
+      records = limit.poll(consumer, PATIENCE, maxBytes).records(partition);
     } catch (OffsetOutOfRangeException e) {
       consumer = replace(consumer, connect);
       throw e;

@@ -75,10 +75,14 @@ public final class Feeder {
     var tidemark =
         TidemarkClient.builder(urls)
             .token(System.getenv("TIDEMARK_TOKEN"))
-            .timeout(CALL_TIMEOUT)
-            .build();
-    var reader = new TopicReader(kafka, args[0], Files.createDirectories(Path.of(args[2])));
-    new Feeder(reader, new SourceWriter(tidemark)).run();
+            .timeout(CALL_TIMEOUT);
+    String authority = System.getenv().getOrDefault("TIDEMARK_CA", "");
+    if (!authority.isEmpty()) {
+      tidemark.trust(Path.of(authority));
+    }
+    Path bookmarks = Files.createDirectories(Path.of(args[2]));
+    var reader = new TopicReader(kafka, Topic.named(args[0], kafka), bookmarks);
+    new Feeder(reader, new SourceWriter(tidemark.build())).run();
   }
 
   private void run() {

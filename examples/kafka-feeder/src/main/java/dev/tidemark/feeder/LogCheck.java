@@ -49,7 +49,7 @@ final class LogCheck {
     }
     for (long at = last.offset(); at < partition.scanned(); ) {
       try {
-        Chunk now = committed.read(partition.id, at).below(partition.scanned());
+        Chunk now = committed.read(partition.id, at, 0).below(partition.scanned());
         List<Mark> expected = at == last.offset() ? List.of(last) : List.of();
         if (!now.records().stream().map(Mark::of).toList().equals(expected)) {
           throw truncated(partition, at);
@@ -89,7 +89,7 @@ final class LogCheck {
   void verifyPosition(Track track, long position, @Nullable Long mark) {
     long at = position - 1;
     try {
-      Chunk now = uncommitted.read(track.partition.id, at).below(position);
+      Chunk now = uncommitted.read(track.partition.id, at, 0).below(position);
       List<Entry> own = now.byCollection().getOrDefault(track.collection, List.of());
       if (now.records().stream().noneMatch(record -> track.collection.equals(record.key()))
           || (mark != null && own.stream().noneMatch(entry -> entry.mark() == mark))) {

@@ -28,18 +28,22 @@ final class Topic {
   final String name;
   final String id;
   private final Admin admin;
-  private final Brokers brokers;
+  private final Leaders.Network brokers;
   private final Executor inTurn = Executors.newSingleThreadExecutor();
 
-  Topic(Properties kafka, String name) {
+  Topic(String name, Admin admin, Leaders.Network brokers) {
     this.name = name;
+    this.admin = admin;
+    this.brokers = brokers;
+    id = describe().topicId().toString();
+  }
+
+  static Topic named(String name, Properties kafka) {
     var settings = new Properties();
     settings.putAll(kafka);
     // Unlike a consumer, Admin refuses one that is below request.timeout.ms.
     settings.remove(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
-    admin = Admin.create(settings);
-    brokers = new Brokers(kafka);
-    id = describe().topicId().toString();
+    return new Topic(name, Admin.create(settings), new Brokers(kafka)::ask);
   }
 
   /**
@@ -101,7 +105,7 @@ final class Topic {
 
   private <T> Future<T> ask(Function<Leaders, T> question) {
     return CompletableFuture.supplyAsync(
-        () -> question.apply(new Leaders(name, brokers::ask, replicas())), inTurn);
+        () -> question.apply(new Leaders(name, brokers, replicas())), inTurn);
   }
 
   /** Those that are up, as some broker believes. */

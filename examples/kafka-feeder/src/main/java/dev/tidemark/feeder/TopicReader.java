@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class TopicReader {
   private static final Logger LOG = LoggerFactory.getLogger(TopicReader.class);
   private static final long WINDOW_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long SCAN_BYTES = WINDOW_BYTES / 4;
 
   /** Once the scan has reached {@code ends}, it has seen all that came before {@code scanned}. */
   private record Cut(List<Long> scanned, Future<Map<TopicPartition, Long>> ends) {}
@@ -32,6 +33,7 @@ final class TopicReader {
   private final Properties kafka;
   private final Topic topic;
   private final BookmarkFolder bookmarks;
+  private final PollLimit scanLimit = new PollLimit();
   private Consumer<String, byte[]> scanner;
   private final Cursor again;
   private final LogCheck check;
@@ -42,15 +44,15 @@ final class TopicReader {
   private @Nullable Cut lastLook;
   private @Nullable Future<Map<TopicPartition, Long>> starts;
 
-  TopicReader(Properties kafka, String name, Path folder) {
+  TopicReader(Properties kafka, Topic topic, Path folder) {
     this.kafka = kafka;
-    topic = new Topic(kafka, name);
+    this.topic = topic;
     bookmarks = new BookmarkFolder(folder, topic);
     former = bookmarks.formerPartitions();
     if (!former.isEmpty()) {
-      LOG.warn("{} was made again. Any unsaved records of the old topic are lost", name);
+      LOG.warn("{} was made again. Any unsaved records of the old topic are lost", topic.name);
     }
-    scanner = Cursor.consumer(kafka, Map.of());
+    scanner = Cursor.consumer(kafka, Map.of(), scanLimit);
     again = Cursor.ofChunks(kafka);
     check = new LogCheck(kafka, topic);
   }
@@ -92,7 +94,7 @@ final class TopicReader {
   }
 
   private void replaceScanner() {
-    scanner = Cursor.replace(scanner, () -> Cursor.consumer(kafka, Map.of()));
+    scanner = Cursor.replace(scanner, () -> Cursor.consumer(kafka, Map.of(), scanLimit));
     scanner.assign(ids());
     partitions.forEach(each -> scanner.seek(each.id, each.scanned()));
   }
@@ -136,7 +138,7 @@ final class TopicReader {
   private Map<Partition, Chunk> poll(Duration wait) {
     ConsumerRecords<String, byte[]> polled;
     try {
-      polled = scanner.poll(wait);
+      polled = scanLimit.poll(scanner, wait, SCAN_BYTES);
     } catch (OffsetOutOfRangeException e) {
       Partition partition = of(e.partitions().iterator().next());
       replaceScanner();
@@ -211,7 +213,7 @@ final class TopicReader {
   Chunk read(Partition partition, long from) {
     Chunk chunk;
     try {
-      chunk = again.read(partition.id, from).below(partition.scanned());
+      chunk = again.read(partition.id, from, windowBytes()).below(partition.scanned());
     } catch (OffsetOutOfRangeException _) {
       throw check.outOfRange(partition, from);
     }

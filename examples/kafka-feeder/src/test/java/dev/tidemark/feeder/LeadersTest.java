@@ -4,6 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.junit.jupiter.api.io.TempDir;
 import java.util.Map;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -16,6 +33,7 @@ import org.junit.jupiter.api.Test;
 
 class LeadersTest {
   private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
+  private static final Node FIRST = new Node(1, "broker", 1);
   private static final MetadataResponse OF_FORMER_LEADER = view(4, 1, 2, 3);
 
   @Test
@@ -37,12 +55,50 @@ class LeadersTest {
 
   @Test
   void aPartitionCountsThoughTheFirstBrokerHasNotHeardOfIt() {
+    assertThat(look(Map.of(1, OF_FORMER_LEADER, 2, grown(), 3, grown())).partitions()).isEqualTo(2);
+  }
+
+  @Test
+  void andTheReaderReadsIt(@TempDir Path bookmarks) throws IOException {
+    var views = new ConcurrentHashMap<Integer, MetadataResponse>();
+    List.of(1, 2, 3).forEach(broker -> views.put(broker, OF_FORMER_LEADER));
+    try (var silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      var kafka = new Properties();
+      kafka.put("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort());
+      var topic = new Topic("topic", adminAtFormerLeader(), network(views));
+      JsonFiles.write(bookmarks.resolve("kafka-" + topic.id + "-0.json"), Bookmark.at(0));
+      var reader = new TopicReader(kafka, topic, bookmarks);
+      reader.lookAtTopic();
+      assertThat(reader.partitions()).hasSize(1);
+
+      views.put(3, grown());
+      reader.lookAtTopic();
+      assertThat(reader.partitions()).map(it -> it.id.partition()).containsExactly(0, 1);
+    }
+  }
+
+  private static MetadataResponse grown() {
     MetadataResponseData grown = OF_FORMER_LEADER.data().duplicate();
     var partitions = grown.topics().find("topic").partitions();
     partitions.add(partitions.getFirst().duplicate().setPartitionIndex(1));
-    var newer = new MetadataResponse(grown, ApiKeys.METADATA.latestVersion());
+    return new MetadataResponse(grown, ApiKeys.METADATA.latestVersion());
+  }
 
-    assertThat(look(Map.of(1, OF_FORMER_LEADER, 2, newer, 3, newer)).partitions()).isEqualTo(2);
+  /** It knows of one partition, and may not read settings. */
+  private static Admin adminAtFormerLeader() {
+    var only = new TopicPartitionInfo(0, FIRST, List.of(FIRST), List.of(FIRST));
+    var topic = new TopicDescription("topic", false, List.of(only), Set.of(), Uuid.ONE_UUID);
+    var described =
+        new DescribeTopicsResult(null, Map.of("topic", KafkaFuture.completedFuture(topic))) {};
+    InvocationHandler answers =
+        (_, method, _) -> {
+          if (method.getName().equals("describeTopics")) {
+            return described;
+          }
+          throw new AuthorizationException(method.getName());
+        };
+    return (Admin)
+        Proxy.newProxyInstance(Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, answers);
   }
 
   private static int leader(Map<Integer, MetadataResponse> views) {
@@ -50,7 +106,11 @@ class LeadersTest {
   }
 
   private static Leaders look(Map<Integer, MetadataResponse> views) {
-    Leaders.Network network =
+    return new Leaders("topic", network(views), List.of(FIRST));
+  }
+
+  private static Leaders.Network network(Map<Integer, MetadataResponse> views) {
+    return
         (broker, _) -> {
           MetadataResponse view = views.get(broker.id());
           if (view == null) {
@@ -58,7 +118,6 @@ class LeadersTest {
           }
           return view;
         };
-    return new Leaders("topic", network, List.of(new Node(1, "broker", 1)));
   }
 
   /** The first of those in sync leads. */

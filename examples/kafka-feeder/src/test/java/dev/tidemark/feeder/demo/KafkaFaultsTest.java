@@ -1,5 +1,6 @@
 package dev.tidemark.feeder.demo;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.DraftRequest;
@@ -12,7 +13,11 @@ import dev.tidemark.local.Trees;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.SourcePosition;
+import dev.tidemark.wire.Tls;
+import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -287,6 +293,39 @@ class KafkaFaultsTest {
   }
 
   @Test
+  void aCompressedBacklogMayUnpackToMoreThanTheHeap() throws Exception {
+    scene.newProducer(Map.of("compression.type", "zstd"));
+    String padding = " ".repeat(900_000);
+    for (int n = 1; n <= 300; n++) {
+      scene.send(0, shop, count("a", n));
+      scene.send(0, "shop-gone", count("a", n) + padding);
+    }
+    scene.startFeeder();
+
+    scene.awaitRows(shop, Map.of("a", 300));
+    assertThat(scene.log()).doesNotContain("ERROR");
+  }
+
+  @Test
+  void itTrustsTheAuthorityThatItsEnvironmentNames() throws Exception {
+    run("certs", DIR.resolve("certs").toString(), "127.0.0.1");
+    var tls = new Tls(DIR.resolve("certs/127.0.0.1"));
+    SSLContext context = ((JdkSslContext) tls.publicServer()).context();
+    InetAddress loopback = InetAddress.getByName("127.0.0.1");
+    try (var node = context.getServerSocketFactory().createServerSocket(0, 1, loopback)) {
+      node.setSoTimeout(120_000);
+      scene.put(0, shop, "a", 1);
+      scene.startFeeder(
+          List.of("https://127.0.0.1:" + node.getLocalPort()),
+          Map.of("TIDEMARK_CA", tls.authority().toString()));
+
+      try (Socket call = node.accept()) {
+        assertThat(call.getInputStream().readNBytes(8)).asString(UTF_8).isEqualTo("GET /v1/");
+      }
+    }
+  }
+
+  @Test
   void aTokenThatMayNotWriteSkipsNothing() throws Exception {
     scene.put(0, shop, "a", 1);
     scene.token = searchToken;
@@ -499,19 +538,15 @@ class KafkaFaultsTest {
   }
 
   private static String issue(String role, String collections) throws Exception {
-    Process command =
-        new ProcessBuilder(
-                LAUNCHER.toString(),
-                "token",
-                "issue",
-                TOKENS,
-                role,
-                "--role=" + role,
-                "--collections=" + collections)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    String token = command.inputReader().readAllAsString().strip();
+    return run("token", "issue", TOKENS, role, "--role=" + role, "--collections=" + collections);
+  }
+
+  private static String run(String... arguments) throws Exception {
+    var launcher = new ProcessBuilder(LAUNCHER.toString());
+    launcher.command().addAll(List.of(arguments));
+    Process command = launcher.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    String output = command.inputReader().readAllAsString().strip();
     assertThat(command.waitFor()).isZero();
-    return token;
+    return output;
   }
 }

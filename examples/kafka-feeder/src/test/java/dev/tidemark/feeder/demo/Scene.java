@@ -117,7 +117,12 @@ final class Scene implements AutoCloseable {
   }
 
   void startFeeder() throws IOException {
-    ProcessBuilder feeder = Demo.feeder(dir, topic, "feeder", urls);
+    startFeeder(urls, Map.of());
+  }
+
+  void startFeeder(List<String> nodes, Map<String, String> environment) throws IOException {
+    ProcessBuilder feeder = Demo.feeder(dir, topic, "feeder", nodes);
+    feeder.environment().putAll(environment);
     feeder.environment().put("TIDEMARK_TOKEN", token);
     feeders.add(feeder.start());
   }
