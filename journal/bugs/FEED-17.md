@@ -10,4 +10,4 @@
 
 **Cost.** One more number for each source, in each write's log entry and in the catalog. It needs feature level 2.
 
-**Test.** The third case of `KafkaFaultsTest.itStopsIfABrokerGivesSavedOffsetsToOtherRecords`, where a real broker starts on an older disk and the bookmark is deleted. It replaces a test that set the position by hand. A position without a mark is still taken on trust, since that is how an operator skips a record or starts a feed behind a bulk load. The feeder's next write gives it one.
+**Test.** The third case of `KafkaFaultsTest.itStopsIfABrokerGivesSavedOffsetsToOtherRecords`, where a real broker starts on an older disk and the bookmark is deleted. It fails if the marks are not compared. It replaces a test that set the position by hand. A position without a mark is still taken on trust, since that is how an operator skips a record or starts a feed behind a bulk load. The feeder's next write gives it one.

@@ -12,4 +12,4 @@
 
 **Test.** `CollectionFeedTest.aWindowKeepsNoMoreThanItsShare`.
 
-**Still open,** with no test. A model that tested this fix filled the heap again with records of 150 KB, since one poll unpacks up to 10,000. With `max.poll.records=200` it did not.
+**Large records.** A model that tested this fix filled the heap again with records of 150 KB, since one poll unpacks up to 10,000. Kafka has no setting for unpacked bytes, but its consumer ends a poll at a record that the deserializer refuses, and offers that record again. `PollLimit` refuses once a poll has its bytes: a 32nd of the heap for the scan, and a window's share for a second read. A lower `max.poll.records` would only have moved the size at which the heap fills. `KafkaFaultsTest.aCompressedBacklogMayUnpackToMoreThanTheHeap` ran out of heap without it.

@@ -10,6 +10,6 @@
 
 **Cost.** Each look at the ends takes a request to each of the topic's brokers. The feed waits while an in-sync replica does not answer, until Kafka has taken it out.
 
-**Test.** `LeadersTest`.
+**Test.** `LeadersTest`. Its first two cases fail if the first broker is believed.
 
-**Added partitions.** A model that tested this fix found that the number of partitions still came from one broker, so 3 of 10 feeders missed a new one and put an old price over a new one. The feeder now takes the most that any in-sync replica knows of, at the cost of another request to each. `LeadersTest` covers that count, but no test covers the reader's use of it.
+**Added partitions.** A model that tested this fix found that the number of partitions still came from one broker, so 3 of 10 feeders missed a new one and put an old price over a new one. The feeder now takes the most that any in-sync replica knows of, at the cost of another request to each. `LeadersTest.andTheReaderReadsIt` fails if the reader takes one broker's count.

@@ -8,4 +8,4 @@
 
 **Fix.** `Admin` is not given it, which costs nothing.
 
-**Test.** The feeders of `KafkaFaultsTest` run with such a setting.
+**Test.** The feeders of `KafkaFaultsTest` run with such a setting, and exit at their start without the fix.
