@@ -11,10 +11,12 @@ export const ANY_ROW = [ANY];
  * retries would then overwrite that caller's next write.
  */
 export class WriteOrder {
-  /** By id, the end of its last change, which comes after those of the earlier ones. */
-  readonly #unended = new Map<string, Promise<unknown>>();
+  /**
+   * By id, the end of its last change, which comes after those of the earlier ones. It gives the
+   * time of the last save among them and those that they waited for, or 0.
+   */
+  readonly #unended = new Map<string, Promise<number>>();
   readonly #timeoutMs: number;
-  #savedAt = 0;
 
   constructor(timeoutMs: number) {
     this.#timeoutMs = timeoutMs;
@@ -22,28 +24,43 @@ export class WriteOrder {
 
   /** Runs `change` in its turn, and has later changes of these rows wait for it. */
   enqueue<T>(ids: string[], change: (timeoutMs: number) => Promise<T>): Promise<T> {
-    const ended: Promise<T> = this.after(ids, change).finally(() => {
-      for (const id of ids) if (this.#unended.get(id) === ended) this.#unended.delete(id);
-    });
+    const earlier = this.#changesOf(ids);
+    const result = this.#run(earlier, change);
+    const ended: Promise<number> = result
+      .then(
+        () => performance.now(),
+        () => earlier,
+      )
+      .finally(() => {
+        for (const id of ids) if (this.#unended.get(id) === ended) this.#unended.delete(id);
+      });
     for (const id of ids) this.#unended.set(id, ended);
-    return ended;
+    // A promise of its own, so that a failure that the caller ignores is still reported.
+    return result.then();
+  }
+
+  /** Runs `change` in its turn. */
+  after<T>(ids: string[], change: (timeoutMs: number) => Promise<T>): Promise<T> {
+    return this.#run(this.#changesOf(ids), change);
+  }
+
+  async #changesOf(ids: string[]): Promise<number> {
+    const awaited = ids.includes(ANY) ? [...this.#unended.keys()] : [ANY, ...ids];
+    const saves = await Promise.all(new Set(awaited.map((id) => this.#unended.get(id) ?? 0)));
+    return saves.reduce((latest, each) => Math.max(latest, each), 0);
   }
 
   /**
-   * Runs `change` in its turn. Its time starts anew whenever another is saved, so a long queue for
-   * one row costs time and no error.
+   * A change's time starts anew at each save of one that it waits for, so a long queue for one row
+   * costs time and no error.
    */
-  async after<T>(ids: string[], change: (timeoutMs: number) => Promise<T>): Promise<T> {
+  async #run<T>(earlier: Promise<number>, change: (timeoutMs: number) => Promise<T>): Promise<T> {
     const began = performance.now();
-    const awaited = ids.includes(ANY) ? [...this.#unended.keys()] : [ANY, ...ids];
-    await Promise.allSettled(new Set(awaited.map((id) => this.#unended.get(id))));
-    const left = Math.max(began, this.#savedAt) + this.#timeoutMs - performance.now();
+    const left = Math.max(began, await earlier) + this.#timeoutMs - performance.now();
     if (left <= 0) {
       const why = "this client's earlier changes of its rows took all its time";
       throw new TidemarkError("timeout", `the call was not sent, since ${why}`, true);
     }
-    const result = await change(left);
-    this.#savedAt = performance.now();
-    return result;
+    return change(left);
   }
 }

@@ -6,13 +6,12 @@ import dev.tidemark.model.TidemarkException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -29,11 +28,14 @@ final class WriteOrder {
 
   static final Set<String> ANY_ROW = Set.of(ANY);
 
-  /** By id, what completes once all its writes so far have ended. */
-  private final Map<String, CompletableFuture<Void>> unended = new HashMap<>();
+  /**
+   * By id, what completes once all its writes so far have ended. It gives the time of the last save
+   * among them and those that they waited for, or 0.
+   */
+  private final Map<String, CompletableFuture<Long>> unended = new HashMap<>();
 
   private final Duration timeout;
-  private volatile long savedAtNanos = System.nanoTime();
+  private final long originNanos = System.nanoTime();
 
   WriteOrder(Duration timeout) {
     this.timeout = timeout;
@@ -51,67 +53,72 @@ final class WriteOrder {
    * @param write takes its deadline, and gives its change
    */
   synchronized Supplier<Long> enqueue(Set<String> ids, LongUnaryOperator write) {
-    long began = System.nanoTime();
-    CompletableFuture<Void> earlier = writesOf(ids);
-    var own = new CompletableFuture<Void>();
+    long began = now();
+    CompletableFuture<Long> earlier = writesOf(ids);
+    var own = new CompletableFuture<Long>();
     // One that is cancelled while it waits must not let later writes past the earlier ones.
-    CompletableFuture<Void> all = CompletableFuture.allOf(earlier, own);
+    CompletableFuture<Long> all = earlier.thenCombine(own, Math::max);
     ids.forEach(id -> unended.put(id, all));
     var _ = all.thenRun(() -> forget(ids, all));
     return () -> {
       try {
         long change = write.applyAsLong(await(earlier, began));
-        savedAtNanos = System.nanoTime();
+        own.complete(now());
         return change;
       } finally {
-        own.complete(null);
+        own.complete(0L);
       }
     };
   }
 
   /** Waits for the turn of a call whose caller blocks, and gives that call's deadline. */
   long awaitTurn(Supplier<Set<String>> ids) {
-    return await(writesOf(isIdle() ? Set.of() : ids.get()), System.nanoTime());
+    return await(writesOf(isIdle() ? Set.of() : ids.get()), now());
   }
 
   private synchronized boolean isIdle() {
     return unended.isEmpty();
   }
 
-  private synchronized CompletableFuture<Void> writesOf(Set<String> ids) {
-    return CompletableFuture.allOf(
+  private synchronized CompletableFuture<Long> writesOf(Set<String> ids) {
+    List<CompletableFuture<Long>> writes =
         Stream.concat(Stream.of(ANY), (ids.contains(ANY) ? unended.keySet() : ids).stream())
             .map(unended::get)
             .filter(Objects::nonNull)
             .distinct()
-            .toArray(CompletableFuture<?>[]::new));
+            .toList();
+    return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> writes.stream().mapToLong(CompletableFuture::join).max().orElse(0));
   }
 
-  private synchronized void forget(Set<String> ids, CompletableFuture<Void> ended) {
+  private synchronized void forget(Set<String> ids, CompletableFuture<Long> ended) {
     ids.forEach(id -> unended.remove(id, ended));
   }
 
-  private long await(CompletableFuture<Void> earlier, long began) {
-    for (long left; (left = deadline(began) - System.nanoTime()) > 0; ) {
-      if (earlier.isDone()) {
-        return deadline(began);
-      }
-      try {
-        earlier.get(left, TimeUnit.NANOSECONDS);
-      } catch (TimeoutException | ExecutionException _) {
-        // The deadline may have moved.
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
-      }
+  /**
+   * Gives the call's deadline, once its turn has come. Its time starts anew at each save of a write
+   * that it waits for, so a long queue for one row costs time and no error. The wait needs no
+   * timer: by the same rule, none of those writes has a later deadline than this call.
+   */
+  private long await(CompletableFuture<Long> earlier, long began) {
+    long deadline;
+    try {
+      deadline = Math.max(began, earlier.get()) + timeout.toNanos();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
     }
-    throw new TidemarkException(
-        ErrorCode.TIMEOUT,
-        "the call was not sent, since this client's earlier writes of its rows took all its time");
+    if (deadline <= now()) {
+      throw new TidemarkException(
+          ErrorCode.TIMEOUT,
+          "the call was not sent, since this client's earlier writes of its rows took all its time");
+    }
+    return originNanos + deadline;
   }
 
-  /** It moves while writes are being saved, so a long queue for one row costs time and no error. */
-  private long deadline(long began) {
-    return began + Math.max(0, savedAtNanos - began) + timeout.toNanos();
+  private long now() {
+    return System.nanoTime() - originNanos;
   }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.api.Filter;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,15 +21,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A write is being refused and retried, and its caller has stopped waiting for it unseen. */
 class WriteOrderTest {
   private static final byte[] OLD =
       "{\"id\": \"w\"}\n{\"part\": {\"id\": \"y\"}, \"id\": \"x\"}\n".getBytes(UTF_8);
+
+  private static final LongUnaryOperator REFUSED =
+      _ -> {
+        throw new TidemarkException(ErrorCode.UNAVAILABLE, "refused");
+      };
 
   private final List<String> saved = new CopyOnWriteArrayList<>();
   private final AtomicInteger refusalsLeft = new AtomicInteger(Integer.MAX_VALUE);
@@ -90,9 +99,26 @@ class WriteOrderTest {
 
   @Test
   void aCallWhoseTurnNeverComesTimesOutUnsent() {
-    var order = new WriteOrder(Duration.ofMillis(1));
-    var _ = order.enqueue(WriteOrder.idsIn("[unreadable".getBytes(UTF_8)), _ -> 1);
+    var order = new WriteOrder(Duration.ofNanos(1));
+    Supplier<Long> first = order.enqueue(WriteOrder.idsIn("[unreadable".getBytes(UTF_8)), REFUSED);
+    Supplier<Long> next = order.enqueue(Set.of("x"), _ -> 1);
 
-    assertThatThrownBy(() -> order.awaitTurn(() -> Set.of("x"))).hasMessageContaining("not sent");
+    assertThatThrownBy(first::get).isInstanceOf(TidemarkException.class);
+    assertThatThrownBy(next::get).hasMessageContaining("not sent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"y, true", "z, false"})
+  void aWritesTimeStartsAnewOnlyWhenOneThatItWaitsForIsSaved(String savedRow, boolean startsAnew) {
+    Duration timeout = Duration.ofHours(1);
+    var order = new WriteOrder(timeout);
+    Supplier<Long> other = order.enqueue(Set.of(savedRow), _ -> 1);
+    Supplier<Long> refused = order.enqueue(Set.of("x", "y"), REFUSED);
+    Supplier<Long> last = order.enqueue(Set.of("x"), deadline -> deadline);
+    long enqueued = System.nanoTime();
+
+    other.get();
+    assertThatThrownBy(refused::get).hasMessage("refused");
+    assertThat(last.get() - enqueued > timeout.toNanos()).isEqualTo(startsAnew);
   }
 }

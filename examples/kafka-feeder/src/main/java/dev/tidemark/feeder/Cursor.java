@@ -50,7 +50,8 @@ final class Cursor {
   }
 
   /** One that joins no group, and never moves by itself. */
-  static Consumer<String, byte[]> consumer(Properties kafka, Map<String, String> more, PollLimit limit) {
+  static Consumer<String, byte[]> consumer(
+      Properties kafka, Map<String, String> more, PollLimit limit) {
     var settings = new Properties();
     settings.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "10000");
     settings.putAll(kafka);

@@ -73,9 +73,7 @@ public final class Feeder {
     }
     List<String> urls = List.of(args).subList(3, args.length);
     var tidemark =
-        TidemarkClient.builder(urls)
-            .token(System.getenv("TIDEMARK_TOKEN"))
-            .timeout(CALL_TIMEOUT);
+        TidemarkClient.builder(urls).token(System.getenv("TIDEMARK_TOKEN")).timeout(CALL_TIMEOUT);
     String authority = System.getenv().getOrDefault("TIDEMARK_CA", "");
     if (!authority.isEmpty()) {
       tidemark.trust(Path.of(authority));

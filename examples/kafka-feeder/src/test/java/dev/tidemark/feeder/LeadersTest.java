@@ -3,13 +3,14 @@ package dev.tidemark.feeder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,19 +18,18 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LeadersTest {
   private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
@@ -110,14 +110,13 @@ class LeadersTest {
   }
 
   private static Leaders.Network network(Map<Integer, MetadataResponse> views) {
-    return
-        (broker, _) -> {
-          MetadataResponse view = views.get(broker.id());
-          if (view == null) {
-            throw new NetworkException("down");
-          }
-          return view;
-        };
+    return (broker, _) -> {
+      MetadataResponse view = views.get(broker.id());
+      if (view == null) {
+        throw new NetworkException("down");
+      }
+      return view;
+    };
   }
 
   /** The first of those in sync leads. */
