@@ -4,6 +4,7 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.core.protocol.Call;
@@ -30,6 +31,26 @@ class UnweighedTest {
   @Test
   void oneThatDoesNotFitIsRefused() {
     assertThat(restoreOntoANodeOf(30 * MB)).isEqualTo("refused");
+  }
+
+  @Test
+  void nodesThatRunOnCountBesideOneThatHasRestarted() {
+    rig.addNodes(1, 100 * MB);
+    rig.create("shop", 50, 1);
+    rig.write("shop", MB);
+    rig.addNodes(1, 30 * MB);
+    CatalogImage archived = rig.log.image();
+
+    assertThat(RestoreRoom.obstacle(withFirstNodeOf(30 * MB), archived.nodes(), archived))
+        .isEmpty();
+    assertThat(RestoreRoom.obstacle(withFirstNodeOf(10 * MB), archived.nodes(), archived))
+        .hasValueSatisfying(why -> assertThat(why).contains("have " + 40 * MB));
+  }
+
+  private static CatalogImage withFirstNodeOf(long budget) {
+    var fresh = new Rig();
+    fresh.addNodes(1, budget);
+    return fresh.log.image();
   }
 
   private String restoreOntoANodeOf(long budget) {

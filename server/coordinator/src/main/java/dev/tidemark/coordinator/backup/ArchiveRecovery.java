@@ -80,6 +80,13 @@ public final class ArchiveRecovery {
     long base =
         baseAbove(live, image, Math.max(Restore.base(state.timeMs()), reader.highestBase()));
 
+    // Nodes that have outlived their coordinators confirm the archive, but have not joined.
+    Optional<String> lack =
+        RestoreRoom.obstacle(live, state.isConfirmed() ? image.nodes() : List.of(), image);
+    if (lack.isPresent()) {
+      throw new TidemarkException(ErrorCode.CONFLICT, lack.get());
+    }
+
     var manifest =
         new Manifest(
             image, state.timeMs(), state.cluster(), store.tenancy().addresses(state.cluster()));
@@ -178,7 +185,7 @@ public final class ArchiveRecovery {
         base <= used
             ? Optional.of(
                 "this machine's clock is behind that of the coordinator that last wrote the archive")
-            : Restore.obstacle(live, archived, base).or(() -> RestoreRoom.obstacle(live, archived));
+            : Restore.obstacle(live, archived, base);
     if (obstacle.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
     }

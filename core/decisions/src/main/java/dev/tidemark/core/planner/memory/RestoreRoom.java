@@ -1,9 +1,14 @@
 package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.model.NodeInfo;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Weighs a whole restore against the nodes that have joined. A wrong refusal would stop a recovery,
@@ -15,7 +20,23 @@ public final class RestoreRoom {
 
   /** Why the nodes of {@code live} could not serve {@code backup}. With no node it cannot tell. */
   public static Optional<String> obstacle(CatalogImage live, CatalogImage backup) {
-    long budgets = live.nodes().stream().mapToLong(node -> node.info().budgetBytes()).sum();
+    return obstacle(live, List.of(), backup);
+  }
+
+  /**
+   * The same beside {@code awaited} nodes, which may still run and can join only after the restore.
+   * One that has restarted and joined counts with its budget of today.
+   */
+  public static Optional<String> obstacle(
+      CatalogImage live, List<Registration> awaited, CatalogImage backup) {
+    long budgets =
+        Stream.concat(live.nodes().stream(), awaited.stream())
+            .map(Registration::info)
+            .collect(Collectors.toMap(NodeInfo::id, NodeInfo::budgetBytes, (today, _) -> today))
+            .values()
+            .stream()
+            .mapToLong(Long::longValue)
+            .sum();
     long needed = charges(backup, false).sum() + charges(backup, true).max().orElse(0);
     return live.nodes().isEmpty() || needed <= budgets
         ? Optional.empty()
