@@ -888,3 +888,4 @@ Models that had not written these changes read them, and ran no earlier form.
 | `KafkaFaultsTest` gives FEED-17's case a real older disk. | As strict, though a position without a mark is trusted. **Its timing changed:** `request.timeout.ms` went from 30 s to 61 s. |
 | `EpochsTest` | As strict about ignored writes, but it accepts 410 where the key was to be new. |
 | `TotalLinesTest`, `ExportsTest` | Stricter about wrong data, and **looser about refusals**: five valid tables no longer import unaided. |
+| `RegistrarTest`'s groups have no planner, and so had no feature level. They now have level 2, as a new cluster does ([MOVE-11](bugs/MOVE-11.md)). | Not yet checked. No assertion changed. |

@@ -3,22 +3,34 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.backup.LastBackup;
-import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.model.FeatureLevels;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LastBackupTest {
-  @Test
-  void aMoveBeforeTheUpgradeIsFinalizedIsRefusedBeforeAnyDropIsSent() {
-    var catalog = new Catalog(CatalogImage.EMPTY);
-    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND - 1));
-    var backup = new Manifest(catalog.image(), 0, 7L, List.of());
+  private final Catalog catalog = new Catalog(CatalogImage.EMPTY);
 
-    assertThatThrownBy(() -> new LastBackup(null, "shop").takeAndDrop(() -> backup))
+  @Test
+  void nothingIsDroppedUntilTheKeysFromBeforeTheUpgradeHaveExpired() {
+    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
+    catalog.replay(new CatalogRecord.Called(7, List.of(), 0, 0));
+    assertRefused();
+
+    NameGuards.beforeLevel(catalog, FeatureLevels.SECOND).forEach(catalog::replay);
+    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
+      assertRefused();
+      catalog.replay(new CatalogRecord.EpochStarted());
+    }
+    LastBackup.requireMovable(catalog.image());
+  }
+
+  private void assertRefused() {
+    assertThatThrownBy(() -> LastBackup.requireMovable(catalog.image()))
         .hasMessageContainingAll("nothing was dropped", "upgrade finalize");
   }
 }

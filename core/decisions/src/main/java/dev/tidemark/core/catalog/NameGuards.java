@@ -15,6 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +33,8 @@ import java.util.stream.Stream;
  *   <li>It gives them out {@link #with} the name's home.
  *   <li>That cell records their {@link #arrival} before it looks at a create or a restore.
  * </ol>
+ *
+ * <p>A name whose guards cannot all go with it stays in its cell until they have expired.
  */
 public final class NameGuards {
   /** So many receipts fit easily in one message, and in one entry of the log. */
@@ -37,7 +43,39 @@ public final class NameGuards {
   /** The subject that says that this catalog has guards of a name that it does not use. */
   private static final String KEPT = "the guards of ";
 
+  /** The subject that lasts as long as the guards from below feature level 2. */
+  private static final String EARLIER = "the earlier release's guards";
+
+  /** What to tell whoever wants to move a collection while guards {@link #canMove} not. */
+  public static final String AWAIT_LEVEL =
+      "Run `tidemark upgrade finalize` if you have not, and wait ten minutes after it";
+
   private NameGuards() {}
+
+  /** What to record before a catalog's level is raised to {@code level}. */
+  public static List<CatalogRecord> beforeLevel(Catalog catalog, int level) {
+    boolean crosses = catalog.level() < FeatureLevels.SECOND && level >= FeatureLevels.SECOND;
+    return crosses && catalog.receipts().size() > 0
+        ? List.of(new CatalogRecord.Called(0, List.of(EARLIER), 0, 0))
+        : List.of();
+  }
+
+  /**
+   * Below feature level 2 a catalog cannot take in a name's receipts, and the release before made
+   * receipts that do not say which name they guard.
+   */
+  public static boolean canMove(Catalog catalog) {
+    return canMove(catalog.level(), catalog.revisions());
+  }
+
+  /** The same of a live catalog's image. A backup does not show it. */
+  public static boolean canMove(CatalogImage image) {
+    return canMove(image.level(), new Revisions(image.revisions()));
+  }
+
+  private static boolean canMove(int level, Revisions revisions) {
+    return level >= FeatureLevels.SECOND && revisions.of(EARLIER) == 0;
+  }
 
   static String keptSubject(String name) {
     return KEPT + name;
@@ -68,7 +106,8 @@ public final class NameGuards {
       count += each.getValue().size();
       boolean tooMany = count > MAX_RECEIPTS;
       unused.add(
-          new CellReport.UnusedName(each.getKey(), tooMany ? List.of() : each.getValue(), tooMany));
+          new CellReport.UnusedName(
+              each.getKey(), tooMany ? List.of() : each.getValue(), tooMany, !canMove(catalog)));
     }
     return unused;
   }
@@ -96,13 +135,9 @@ public final class NameGuards {
 
   /** What the first cell records for names that leave their cell. */
   public static List<CatalogRecord> kept(Catalog first, List<CellReport.UnusedName> names) {
-    return names.isEmpty()
-        ? List.of()
-        : adoption(
-            first,
-            0,
-            names.stream().map(each -> keptSubject(each.name())),
-            names.stream().flatMap(each -> renumbered(first, each.name(), each.receipts())));
+    var byName = new LinkedHashMap<String, List<AgedReceipt>>();
+    names.forEach(each -> byName.put(each.name(), each.receipts()));
+    return names.isEmpty() ? List.of() : adoption(first, 0, NameGuards::keptSubject, byName);
   }
 
   /** A name's home, with the guards that the first cell keeps of it. */
@@ -119,8 +154,21 @@ public final class NameGuards {
     return new Call.Home(home.cell(), home.floor(), home.revision(), keptAt, receipts);
   }
 
-  /** The refusal for a name whose guards are past {@link #MAX_RECEIPTS}. */
-  public static TidemarkException tooMany(String name) {
+  /** Why the first cell must leave a name in its cell, if it must. */
+  public static Optional<TidemarkException> obstacle(Catalog first, CellReport.UnusedName unused) {
+    if (unused.tooMany()) {
+      return Optional.of(tooMany(unused.name()));
+    }
+    return unused.untraced() || first.level() < FeatureLevels.SECOND
+        ? Optional.of(
+            new TidemarkException(
+                ErrorCode.CONFLICT,
+                "the name %s was dropped or fenced lately, and its idempotency keys and fences cannot go to another cell until ten minutes after `tidemark upgrade finalize`. Use its old cell, or wait until they have expired, in about ten minutes"
+                    .formatted(unused.name())))
+        : Optional.empty();
+  }
+
+  private static TidemarkException tooMany(String name) {
     return new TidemarkException(
         ErrorCode.BACKLOG,
         "too many keys of the name %s were used or fenced lately to take them to another cell; they expire in about ten minutes"
@@ -135,11 +183,7 @@ public final class NameGuards {
             && catalog.collection(name).isEmpty()
             && catalog.receipts().find(key).isEmpty();
     return isNews
-        ? adoption(
-            catalog,
-            key,
-            Stream.of(arrivalSubject(name)),
-            renumbered(catalog, name, home.receipts()))
+        ? adoption(catalog, key, NameGuards::arrivalSubject, Map.of(name, home.receipts()))
         : List.of();
   }
 
@@ -165,12 +209,27 @@ public final class NameGuards {
   }
 
   private static List<CatalogRecord> adoption(
-      Catalog catalog, long key, Stream<String> subjects, Stream<AgedReceipt> receipts) {
+      Catalog catalog,
+      long key,
+      UnaryOperator<String> subjectOf,
+      Map<String, List<AgedReceipt>> byName) {
+    Stream<String> subjects = byName.keySet().stream().map(subjectOf);
+    Stream<AgedReceipt> receipts =
+        byName.entrySet().stream().flatMap(it -> renumbered(catalog, it.getKey(), it.getValue()));
     var marked =
         new CatalogRecord.Called(
             key, Stream.concat(subjects, Stream.of(Fences.ANY)).toList(), 0, 0);
-    return catalog.level() < FeatureLevels.SECOND
-        ? List.of(marked)
-        : List.of(new CatalogRecord.ReceiptsAdopted(receipts.toList()), marked);
+    if (catalog.level() >= FeatureLevels.SECOND) {
+      return List.of(new CatalogRecord.ReceiptsAdopted(receipts.toList()), marked);
+    }
+    // The older record makes a receipt young again. That is safe only for a fence.
+    Set<Long> ofFences = byName.keySet().stream().map(Fences::family).collect(Collectors.toSet());
+    Stream<CatalogRecord> fences =
+        receipts
+            .filter(each -> ofFences.contains(each.digest()))
+            .map(
+                each ->
+                    new CatalogRecord.Called(each.key(), List.of(), each.change(), each.digest()));
+    return Stream.concat(fences, Stream.of(marked)).toList();
   }
 }

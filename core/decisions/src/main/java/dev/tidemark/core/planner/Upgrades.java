@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.UpgradeStatus;
@@ -25,6 +26,7 @@ final class Upgrades {
   private static boolean record(PlannerState planner, int level) {
     boolean rises = level > planner.catalog().level();
     if (rises) {
+      NameGuards.beforeLevel(planner.catalog(), level).forEach(planner::record);
       planner.record(new CatalogRecord.LevelRaised(level));
     }
     return rises;

@@ -46,8 +46,10 @@ public record CellReport(
    * A name that no collection has, with the fences and receipts that must go wherever it goes.
    *
    * @param tooMany whether those are left out, so that it must stay until they have expired
+   * @param untraced whether it may have others, from below feature level 2. It must then stay too.
    */
-  public record UnusedName(String name, List<AgedReceipt> receipts, boolean tooMany) {}
+  public record UnusedName(
+      String name, List<AgedReceipt> receipts, boolean tooMany, boolean untraced) {}
 
   /** Above every number and id of the names that it has dropped, and every token for them. */
   public long floorOfFreedNames() {

@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.catalog.Catalog;
@@ -10,6 +11,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
@@ -413,6 +415,44 @@ class MovedNameTest {
     WriteToken before = rig.log.token();
     rig.call(new Call.Guarded<>(create, "ensure", 1, before), PATIENCE_MS);
     return rig.log.token().revision() > before.revision();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "first", "east", "first east west"})
+  void aNameStaysUntilItsGuardsFromBeforeTheUpgradeHaveExpired(String finalized) {
+    service = new Service(0, FeatureLevels.FIRST);
+    recreateIn("east");
+    service.fence(SHOP, List.of("fenced"));
+    Service.CELLS.stream().filter(finalized::contains).forEach(this::finalizeIn);
+    service.passEpochs(Catalog.OPEN_EPOCHS - 1);
+    new Errand(Kind.DROP, "east").carryOut();
+
+    assertThatThrownBy(() -> service.bind(SHOP, "west")).hasMessageContaining("upgrade finalize");
+    service.passEpochs(finalized.contains("west") ? 2 : Catalog.OPEN_EPOCHS + 1);
+    recreateIn("west");
+  }
+
+  @Test
+  void aTrialRestoreBeforeTheUpgradeIsFinalizedWarnsAgainstTheDrop() {
+    service = new Service(0, FeatureLevels.FIRST);
+    recreateIn("east");
+
+    assertThatThrownBy(() -> service.bind(SHOP, "west"))
+        .hasMessageContainingAll("is in use in cell east", "do not drop it yet");
+  }
+
+  @Test
+  void theFenceOfAnUnusedNameReachesACellThatIsNotFinalized() {
+    service = new Service(0, FeatureLevels.FIRST);
+    service.fence(SHOP, List.of("fenced"));
+    recreateIn("east");
+
+    assertThat(refusalOf(() -> writePlainly("fenced"))).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(writePlainly("other").repeated()).isFalse();
+  }
+
+  private void finalizeIn(String cell) {
+    service.cell(cell).call(new Call.Upgrade(FeatureLevels.SECOND));
   }
 
   @Test

@@ -1,8 +1,9 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.io.IOException;
@@ -23,7 +24,8 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
   }
 
   public Manifest takeAndDrop(Round round) throws IOException {
-    requireFinalized(round.backUp());
+    requireMovable(catalog.image());
+    var _ = round.backUp();
     for (int left = ROUNDS; left > 0; left--) {
       String key = UUID.randomUUID().toString();
       WriteToken before = tokenFor(key);
@@ -39,14 +41,13 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
             .formatted(collection));
   }
 
-  /**
-   * Below that level no cell can record the keys and fences of another ({@code LastBackupTest}).
-   */
-  private static void requireFinalized(Manifest backup) {
-    if (backup.catalog().level() < FeatureLevels.SECOND) {
+  /** The restore would be refused, with the collection gone ({@code LastBackupTest}). */
+  public static void requireMovable(CatalogImage live) {
+    if (!NameGuards.canMove(live)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
-          "nothing was dropped, since a move would forget the collection's idempotency keys and fences. Finish the upgrade with `tidemark upgrade finalize`, wait ten minutes, and run this again");
+          "nothing was dropped, since the collection's idempotency keys and fences cannot move yet. "
+              + NameGuards.AWAIT_LEVEL);
     }
   }
 

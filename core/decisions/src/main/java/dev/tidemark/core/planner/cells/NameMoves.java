@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,9 +86,14 @@ final class NameMoves {
     }
   }
 
-  private static TidemarkException inUse(String name, String cell) {
+  /** A move's trial restore gets this, and its operator would take it as leave to drop. */
+  private TidemarkException inUse(String name, String cell) {
+    String why = "the name %s is in use in cell %s".formatted(name, cell);
     return new TidemarkException(
-        ErrorCode.CONFLICT, "the name %s is in use in cell %s".formatted(name, cell));
+        ErrorCode.CONFLICT,
+        NameGuards.canMove(planner.catalog())
+            ? why
+            : why + ". If you mean to move it, do not drop it yet. " + NameGuards.AWAIT_LEVEL);
   }
 
   private void begin(String name, String from, String to) {
@@ -122,17 +128,19 @@ final class NameMoves {
                 return;
               }
               moves.remove(name);
-              CellReport.UnusedName unused =
-                  report.unused().stream()
-                      .filter(it -> it.name().equals(name))
-                      .findAny()
-                      .orElse(new CellReport.UnusedName(name, List.of(), false));
+              Optional<CellReport.UnusedName> unused =
+                  report.unused().stream().filter(it -> it.name().equals(name)).findAny();
+              Optional<TidemarkException> obstacle =
+                  unused.flatMap(it -> NameGuards.obstacle(planner.catalog(), it));
               if (used.contains(name)) {
                 moves.put(name, move.failed(inUse(name, move.from())));
-              } else if (unused.tooMany()) {
-                moves.put(name, move.failed(NameGuards.tooMany(name)));
+              } else if (obstacle.isPresent()) {
+                moves.put(name, move.failed(obstacle.get()));
               } else if (directory.home(name).filter(move.from()::equals).isPresent()) {
-                membership.release(report, List.of(unused));
+                membership.release(
+                    report,
+                    List.of(
+                        unused.orElse(new CellReport.UnusedName(name, List.of(), false, false))));
                 planner.record(new CatalogRecord.Bound(move.to(), List.of(name)));
                 moved.add(name);
               }

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.cells;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
@@ -63,7 +64,7 @@ final class NameSweep {
     var used = new HashSet<>(names);
     membership.cells().clashes().forEach(clash -> used.add(clash.name()));
     report.unused().stream()
-        .filter(CellReport.UnusedName::tooMany)
+        .filter(it -> NameGuards.obstacle(planner.catalog(), it).isPresent())
         .forEach(it -> used.add(it.name()));
     List<String> homed = directory.namesIn(cell);
     List<String> kept =

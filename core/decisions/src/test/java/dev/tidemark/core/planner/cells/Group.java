@@ -23,6 +23,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.status.Memory;
 import java.util.List;
@@ -51,6 +52,7 @@ final class Group implements OutputBuffer.Io {
             PlannerSettings.DEFAULTS,
             new OutputBuffer(this, new Catalog()),
             _ -> {});
+    cell.record(new CatalogRecord.LevelRaised(FeatureLevels.SECOND)); // As a new planner would.
     membership = new Membership(cell, new Ledgers(cell));
     registrar = new Registrar(cell, membership);
     cell.record(
