@@ -12,7 +12,7 @@ A group whose majority has restarted plans nothing until its leader has compared
 | --- | --- |
 | nothing that the catalog lacks | skips, as before |
 | all that the catalog has, and more | logs `CaughtUp` with the archive's catalog, which is also a full break |
-| more, but is damaged or lacks some of the catalog's changes | keeps its catalog, and logs an error and a full break |
+| more, but is damaged or lacks some of the catalog's changes | waits for an operator. After `accept-loss` it keeps its catalog, and logs a full break. |
 
 `CaughtUp` names the position that it replaces, so a deposed leader's has no effect.
 
@@ -33,4 +33,4 @@ We first meant to read the archive as the archiver does. A restarted node learns
 
 ## Cost
 
-A restarted majority waits for three listings and a read or two, one after another. It needed the store already. Until then it has no leader to give a status, and the leader's log says why. Both the entry and the request need feature level 2. Disks of level 1 are still found out only afterwards.
+A restarted majority waits for three listings and a read or two, one after another. It needed the store already. Until then it has no leader to give a status, and the leader's log says why. The entry needs an archive of feature level 2, and the request a node or worker of this release. At first the disks' own level and store decided whether to ask, which [old disks got wrong](bugs/LOG-35.md).

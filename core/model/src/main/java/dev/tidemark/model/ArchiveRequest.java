@@ -19,7 +19,7 @@ public sealed interface ArchiveRequest {
 
   /**
    * A {@link Get} or {@link ListKeys} for a process that may have yet to hear from a leader which
-   * store is its own. It needs {@link FeatureLevels#SECOND}.
+   * store is its own. Only a release that supports {@link FeatureLevels#SECOND} serves it.
    *
    * @param markedBy the cluster whose mark the place must have, or 0 if any place will do
    */

@@ -7,37 +7,51 @@ import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Acts on the leader's {@link StartCheck}. The group plans nothing until that is done. */
+/**
+ * Acts on the leader's {@link StartCheck}. The group plans nothing until its catalog has all that
+ * the archive has, or an operator has given the rest up.
+ */
 final class ArchiveCatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveCatchUp.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int WAITS_PER_REFUSAL = 100;
 
   private record Failure(long term, String why) {}
 
   private final ArchiveService archive;
   private final ReplicatedLog log;
   private final CatalogReplica replica;
+  private final BooleanSupplier hasStore;
+  private final Path acceptLoss;
   private final Consumer<String> orderBreak;
   private volatile @Nullable Failure failure;
+  private volatile @Nullable Failure refusal;
 
   ArchiveCatchUp(
       ArchiveService archive,
       ReplicatedLog log,
       CatalogReplica replica,
+      BooleanSupplier hasStore,
+      Path acceptLoss,
       Consumer<String> orderBreak) {
     this.archive = archive;
     this.log = log;
     this.replica = replica;
+    this.hasStore = hasStore;
+    this.acceptLoss = acceptLoss;
     this.orderBreak = orderBreak;
   }
 
@@ -65,10 +79,16 @@ final class ArchiveCatchUp {
 
   private boolean check(long term) throws IOException {
     long position = replica.position();
-    StartCheck.Finding finding = archive.checkStart(() -> confirmed(term));
+    StartCheck.Finding finding = archive.checkStart(hasStore.getAsBoolean(), () -> confirmed(term));
     switch (finding) {
       case StartCheck.NoLoss _ -> {}
-      case StartCheck.Lost _ -> orderBreak.accept("the archive has changes that it lacks");
+      case StartCheck.Lost(String why) -> {
+        if (!Files.deleteIfExists(acceptLoss)) {
+          refuse(term, why);
+          return false;
+        }
+        orderBreak.accept("the archive has changes that it lacks");
+      }
       case StartCheck.Behind(CatalogImage archived, long timeMs) -> {
         long base = Restore.base(System.currentTimeMillis());
         var entry = new LogEntry.CaughtUp(position, archived, base);
@@ -80,7 +100,26 @@ final class ArchiveCatchUp {
         }
       }
     }
+    refusal = null;
     return !(finding instanceof StartCheck.Behind) && log.leadingTerm() == term;
+  }
+
+  private void refuse(long term, String why) {
+    var now =
+        new Failure(
+            term,
+            ("a majority has started on older copies of its disks, and cannot catch up, since %s."
+                    + " Put the right directories back, or restore from the archive. To go on"
+                    + " without the later changes, create the file %s")
+                .formatted(why, acceptLoss));
+    if (!now.equals(refusal)) {
+      LOG.error("The leader answers nothing: {}", now.why());
+    }
+    refusal = now;
+    // Each check reads the whole archive.
+    for (int wait = 0; wait < WAITS_PER_REFUSAL && !Files.exists(acceptLoss); wait++) {
+      LockSupport.parkNanos(RETRY_NANOS);
+    }
   }
 
   private CatalogImage confirmed(long term) {
@@ -90,6 +129,7 @@ final class ArchiveCatchUp {
 
   Optional<String> warning() {
     return Optional.ofNullable(failure)
+        .or(() -> Optional.ofNullable(refusal))
         .filter(last -> last.term() == log.leadingTerm())
         .map(Failure::why);
   }

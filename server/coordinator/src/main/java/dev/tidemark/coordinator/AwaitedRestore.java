@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.archive.FormerTenant;
-import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
@@ -17,8 +16,17 @@ import java.util.function.Supplier;
  * store. Until they have a collection, they take it that it will be restored ({@code
  * LostDisksTest}).
  */
-record AwaitedRestore(
-    CatalogReplica replica, PeerServer peers, Roster roster, FormerTenant formerTenant) {
+final class AwaitedRestore {
+  private final CatalogReplica replica;
+  private final PeerServer peers;
+  private final FormerTenant formerTenant;
+  private volatile boolean isGivenUp;
+
+  AwaitedRestore(CatalogReplica replica, PeerServer peers, FormerTenant formerTenant) {
+    this.replica = replica;
+    this.peers = peers;
+    this.formerTenant = formerTenant;
+  }
 
   /** Refuses to read a catalog that lacks what the restore is about to bring back. */
   <R> CompletableFuture<R> read(Supplier<CompletableFuture<R>> call) {
@@ -52,11 +60,16 @@ record AwaitedRestore(
     return sign()
         .thenCompose(
             sign -> {
-              if (sign.isPresent() && !replica.hasHadCollections() && !replica.hasJumped()) {
-                var _ = roster.orderSkip();
+              if (sign.isPresent()) {
+                isGivenUp = true;
               }
               return call.get();
             });
+  }
+
+  /** Whether this member must log the skip of a {@link #create} before it plans. */
+  boolean owesSkip() {
+    return isGivenUp && !replica.hasHadCollections() && !replica.hasJumped();
   }
 
   private CompletableFuture<Optional<String>> sign() {
@@ -73,10 +86,10 @@ record AwaitedRestore(
   private static Optional<String> signOf(FormerTenant.Sighting sighting) {
     return switch (sighting) {
       case NONE -> Optional.empty();
-      case UNKNOWN -> Optional.of("have yet to see whether the store has an archive to restore");
+      case UNKNOWN -> Optional.of("have yet to see whether another cluster has used the store");
       case FOUND ->
           Optional.of(
-              "the store has an earlier cluster's archive. Restore that cluster or, to begin anew, delete its claim in clusters/");
+              "the store has an earlier cluster's claim. Restore that cluster or, to begin anew, delete its claim in clusters/");
     };
   }
 

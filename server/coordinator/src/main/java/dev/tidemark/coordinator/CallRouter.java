@@ -121,8 +121,11 @@ record CallRouter(
 
   /** From the committed catalog, so that a search waits neither for the planner nor for a batch. */
   private CompletableFuture<Call.Confirmed> confirm(Call.Confirm read) {
+    // While a skip is owed, the catalog may yet be found to lack what the archive has.
     Supplier<CompletableFuture<Call.Confirmed>> answer =
-        () -> log.confirm(log.leadingTerm()).thenApply(_ -> replica.answer(read));
+        () ->
+            log.confirm(roster.skips().isOwed() ? 0 : log.leadingTerm())
+                .thenApply(_ -> replica.answer(read));
     return read.collections().isEmpty() ? answer.get() : restore.read(answer);
   }
 

@@ -35,7 +35,6 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Closer;
@@ -108,6 +107,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final PlannerJitWarmup jitWarmup;
   private final ArchiveService archive;
   private final ArchiveCatchUp catchUp;
+  private final AwaitedRestore awaitedRestore;
   private final CallRouter router;
 
   private final Closer parts = new Closer();
@@ -138,7 +138,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         // A copy from before the upgrade knows of no mark, though its store may have one by now.
         restartedAlone =
             roster.isAlone() && (mark.wasKnownAtStart() || !directory.generation().exists());
-        if (roster.isAlone() && roster.group() != Roster.NO_GROUP) {
+        if (roster.isAlone() && roster.hasRestarted()) {
           var _ = roster.orderSkip(); // It leads without a vote, so the gate would be too late.
         }
         int threads =
@@ -171,7 +171,10 @@ public final class CoordinatorProcess implements AutoCloseable {
         wire.health().requireRelease(this::releaseConflict).warn(log::warning);
         archive =
             parts.own(new ArchiveService(new ArchiveHost(), reach, unarchived, config.history()));
-        catchUp = new ArchiveCatchUp(archive, log, replica, this::goOnAsOld);
+        catchUp =
+            new ArchiveCatchUp(
+                archive, log, replica, this::hasStore, directory.acceptLoss(), this::goOnAsOld);
+        awaitedRestore = new AwaitedRestore(replica, peers, archive.formerTenant());
         wire.health().warn(catchUp::warning);
         router =
             new CallRouter(
@@ -185,7 +188,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                 tracer,
                 health,
                 archive,
-                new AwaitedRestore(replica, peers, roster, archive.formerTenant()),
+                awaitedRestore,
                 generation);
         archive.start(wire, () -> Member.addresses(roster.others()));
         PlannerLoop planner =
@@ -273,7 +276,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private CompletableFuture<Boolean> askArchive() {
-    return restartedAlone
+    return restartedAlone || roster.hasRestarted()
         ? CompletableFuture.supplyAsync(
             this::archiveShowsLoss, Thread.ofPlatform().daemon().name("start-check")::start)
         : CompletableFuture.completedFuture(false);
@@ -282,8 +285,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private boolean archiveShowsLoss() {
     var _ = new ArchiveHost().confirmLead(); // A loss that was accepted is then in the catalog.
     try {
-      return replica.level() >= FeatureLevels.SECOND
-          && !(archive.checkStart(replica::image) instanceof StartCheck.NoLoss);
+      return !(archive.checkStart(hasStore(), replica::image) instanceof StartCheck.NoLoss);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -310,8 +312,13 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
   }
 
+  /**
+   * A directory that knows of no store may be a copy from before it had one. It can be restored
+   * into while no node or worker is there to look, or to be answered.
+   */
   private boolean hasRestartedAlone() {
-    return restartedAlone;
+    return restartedAlone
+        || (roster.isAlone() && roster.hasRestarted() && peers.hasKeeperOfNotes());
   }
 
   private boolean hasStore() {
@@ -529,29 +536,31 @@ public final class CoordinatorProcess implements AutoCloseable {
         return 0;
       }
       long owed = owedBreak();
-      if (owed == 0 && !roster.skips().isOwed()) {
+      // After a break the catalog would pass for later than the archive, whatever it lacks. So a
+      // group compares first, and a lone coordinator breaks first, to accept a loss.
+      if (roster.skips().isOwed() && (owed == 0 || !roster.isAlone())) {
+        breaking = resume(term);
+      } else if (owed != 0) {
+        breaking = log.append(Format.encode(new LogEntry.Forced(owed)));
+      } else if (awaitedRestore.owesSkip()) {
+        breaking = skip();
+      } else {
         return term;
       }
-      // After a break the catalog would pass for later than the archive, whatever it lacks.
-      boolean resumes = owed == 0 || (roster.skips().isOwed() && catchesUp());
-      breaking = resumes ? resume(term) : log.append(Format.encode(new LogEntry.Forced(owed)));
       var _ = breaking.whenComplete((_, _) -> inbox.wake());
       return 0;
     }
 
     /** A lone coordinator's directory is checked by its first look in the store. */
-    private boolean catchesUp() {
-      return !roster.isAlone() && hasStore() && replica.level() >= FeatureLevels.SECOND;
-    }
-
     private CompletableFuture<?> resume(long term) {
       SkipOrders owed = roster.skips();
       CompletableFuture<Boolean> jumped =
-          catchesUp()
-              ? catchUp
+          roster.isAlone()
+              ? skip()
+              : catchUp
                   .run(term)
-                  .thenCompose(goesOn -> goesOn ? skip() : CompletableFuture.completedFuture(false))
-              : skip();
+                  .thenCompose(
+                      goesOn -> goesOn ? skip() : CompletableFuture.completedFuture(false));
       return jumped.thenAccept(
           accepted -> roster.learn(roster.group(), accepted ? owed.carriedOut() : owed));
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -247,6 +249,65 @@ class CoordinatorGroupTest {
     assertThat(writer.client.search(Writer.COLLECTION, Writer.everyRow().build()).hits())
         .extracting(Hit::id)
         .containsExactlyInAnyOrder("r1", "r2");
+  }
+
+  @Test
+  void andOneOnCopiesThatKnowOfNoStoreSinceTheyAreFromBeforeItsRestore() {
+    awaitArchive();
+    List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+    group.forEach(LocalProcess::kill);
+    group.forEach(LocalProcess::wipe);
+    group.forEach(LocalProcess::start);
+    group.forEach(LocalProcess::awaitReady);
+    group.forEach(LocalProcess::pause);
+    group.forEach(member -> member.saveDisk(dir.resolve(member.id())));
+    group.forEach(LocalProcess::resume);
+    Eventually.holds(
+        () ->
+            assertThatCode(() -> cluster.restoreArchive(group.getFirst()))
+                .doesNotThrowAnyException());
+    awaitArchive();
+
+    cluster.killAll();
+    group.forEach(member -> member.restoreDisk(dir.resolve(member.id())));
+    cluster.processes().forEach(LocalProcess::start);
+    cluster.processes().forEach(LocalProcess::awaitReady);
+
+    assertThat(writer.client.search(Writer.COLLECTION, Writer.everyRow().build()).hits())
+        .extracting(Hit::id)
+        .containsExactly("r1");
+  }
+
+  @Test
+  void oneThatCannotCatchUpAnswersNothingUntilTheLossIsAccepted() throws IOException {
+    List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+    group.forEach(LocalProcess::pause);
+    group.forEach(member -> member.saveDisk(dir.resolve(member.id())));
+    group.forEach(LocalProcess::resume);
+    var http = new Http(cluster.url());
+    http.put("/v1/collections/later", "{\"fields\": {}}").ok();
+    awaitArchive();
+
+    group.forEach(LocalProcess::kill);
+    Files.move(cluster.dir().resolve("store/archive"), cluster.dir().resolve("aside"));
+    try (Stream<Path> files = Files.list(cluster.dir().resolve("aside"))) {
+      Path archive = Files.createDirectory(cluster.dir().resolve("store/archive"));
+      for (Path file : files.toList()) {
+        Files.writeString(archive.resolve(file.getFileName()), "damaged");
+      }
+    }
+    group.forEach(member -> member.restoreDisk(dir.resolve(member.id())));
+    group.forEach(LocalProcess::start);
+    Eventually.holds(
+        () ->
+            assertThat(group)
+                .anySatisfy(member -> assertThat(member.log()).content().contains("accept-loss")));
+    assertThat(http.get("/v1/collections/later").status()).isEqualTo(503);
+
+    for (LocalProcess member : group) {
+      Files.createFile(member.dir().resolve("accept-loss"));
+    }
+    Eventually.holds(() -> assertThat(http.get("/v1/collections/later").status()).isEqualTo(404));
   }
 
   private void awaitArchive() {

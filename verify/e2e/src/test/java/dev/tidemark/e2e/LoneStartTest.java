@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.CoordinatorProcess;
+import dev.tidemark.coordinator.disk.GenerationFile;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.store.Tenancy;
@@ -57,6 +58,21 @@ class LoneStartTest {
               .failsWithin(Eventually.LIMIT)
               .withThrowableThat()
               .withMessageContaining("it is an old copy");
+        });
+  }
+
+  @Test
+  void norDoesOneThatKnowsOfNoStoreAnswerANodeThatHasYetToLook() throws IOException {
+    new GenerationFile(dir.resolve("tally")).write(1);
+    run(
+        (_, link) -> {
+          link.keepNotes(
+              (_, _) -> {
+                throw new IOException("down");
+              });
+          assertHeld(link);
+          link.keepNotes((_, _) -> List.of());
+          awaitAnswer(link, READ);
         });
   }
 

@@ -7,6 +7,9 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.wire.FaultPlan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,14 +23,18 @@ class LostDisksTest {
   private static final String VERSIONED = "{\"min_version\": 1, \"min_change\": 1}";
 
   @Test
-  void noSearchGetsAFinal404ThoughEveryProcessHasRestarted() {
+  void noSearchGetsAFinal404ThoughEveryProcessHasRestartedAndNothingWasArchived()
+      throws IOException {
     try (LocalCluster cluster = Clusters.named("lost-disks-all").nodes(1).start()) {
       var http = new Http(cluster.process("n1").url());
       http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
 
       Eventually.holds(
           () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+      Path store = cluster.dir().resolve("store");
+      Eventually.holds(() -> assertThat(store.resolve("clusters")).isNotEmptyDirectory());
       cluster.processes().forEach(LocalProcess::kill);
+      Files.move(store.resolve("histories"), cluster.dir().resolve("never written"));
       cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
       cluster.processes().forEach(LocalProcess::start);
       Eventually.holds(

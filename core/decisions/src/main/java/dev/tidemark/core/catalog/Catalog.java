@@ -218,7 +218,7 @@ public final class Catalog {
   }
 
   private void skipTo(long base) {
-    provenance = provenance.restarted(new Provenance.Restart(position, base));
+    provenance = provenance.restarted(new Provenance.Restart(position, base), level);
     floor = base;
     term = base; // Nodes ignore a term below one that they have heard of.
     if (hasHadCollections()) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.FeatureLevels;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param forks each time that its group was forced, and so may have lost its log's end
  * @param succeeds the clusters whose place it took when it was filled from their archive. Their
  *     running nodes and workers pass to it.
- * @param restarts the last few times that a majority of its group started, perhaps on old disks
+ * @param restarts the times that a majority of its group started, perhaps on old disks. Feature
+ *     level 1 keeps only the last few.
+ * @param hasEveryRestart whether none was forgotten, though they are as many as level 1 keeps
  */
 public record Provenance(
     long store,
@@ -26,7 +29,8 @@ public record Provenance(
     List<Long> beside,
     List<Fork> forks,
     List<Long> succeeds,
-    List<Restart> restarts) {
+    List<Restart> restarts,
+    boolean hasEveryRestart) {
   private static final int RESTARTS_KEPT = 16;
 
   public Provenance {
@@ -36,7 +40,7 @@ public record Provenance(
 
   /** Of a catalog that has recorded nothing, which none before format 4 has. */
   public static final Provenance NONE =
-      new Provenance(0, 0, null, List.of(), List.of(), List.of(), List.of());
+      new Provenance(0, 0, null, List.of(), List.of(), List.of(), List.of(), false);
 
   /**
    * Tells one backup from every other, those of the same cluster too.
@@ -80,25 +84,35 @@ public record Provenance(
   }
 
   public static Provenance ofRestore(BackupId backup, List<Long> beside) {
-    return new Provenance(0, 0, backup, beside, List.of(), List.of(), List.of());
+    return new Provenance(0, 0, backup, beside, List.of(), List.of(), List.of(), false);
   }
 
   public Provenance succeeding(List<Long> clusters) {
-    return new Provenance(store, stamp, restoredFrom, beside, forks, clusters, restarts);
+    return new Provenance(
+        store, stamp, restoredFrom, beside, forks, clusters, restarts, hasEveryRestart);
   }
 
   public Provenance inStore(long number) {
-    return new Provenance(number, stamp, restoredFrom, beside, forks, succeeds, restarts);
+    return new Provenance(
+        number, stamp, restoredFrom, beside, forks, succeeds, restarts, hasEveryRestart);
   }
 
   Provenance stamped(long latest) {
-    return new Provenance(store, latest, restoredFrom, beside, forks, succeeds, restarts);
+    return new Provenance(
+        store, latest, restoredFrom, beside, forks, succeeds, restarts, hasEveryRestart);
   }
 
   /** A restore leaves the store as it is, and with it the files that a fork has lost track of. */
   Provenance restoredFrom(Provenance backup) {
     return new Provenance(
-        store, stamp, backup.restoredFrom, backup.beside, forks, backup.succeeds, restarts);
+        store,
+        stamp,
+        backup.restoredFrom,
+        backup.beside,
+        forks,
+        backup.succeeds,
+        restarts,
+        hasEveryRestart);
   }
 
   /** The last collection id of a catalog that has made none. A fork raises it with the rest. */
@@ -114,11 +128,13 @@ public record Provenance(
         beside,
         Stream.concat(forks.stream(), Stream.of(fork)).toList(),
         succeeds,
-        restarts);
+        restarts,
+        hasEveryRestart);
   }
 
-  Provenance restarted(Restart restart) {
-    Stream<Restart> recent = restarts.stream().skip(restarts.size() < RESTARTS_KEPT ? 0 : 1);
+  Provenance restarted(Restart restart, int level) {
+    boolean keepsAll = level >= FeatureLevels.SECOND;
+    int forgotten = keepsAll || restarts.size() < RESTARTS_KEPT ? 0 : 1;
     return new Provenance(
         store,
         stamp,
@@ -126,7 +142,8 @@ public record Provenance(
         beside,
         forks,
         succeeds,
-        Stream.concat(recent, Stream.of(restart)).toList());
+        Stream.concat(restarts.stream().skip(forgotten), Stream.of(restart)).toList(),
+        hasEveryRestart || (keepsAll && restarts.size() == RESTARTS_KEPT - 1));
   }
 
   /** Whether a restart since the catalog had this floor went on from before this position. */
@@ -136,7 +153,9 @@ public record Provenance(
 
   /** Whether it remembers every restart since the catalog had this floor. */
   public boolean knowsRestartsSince(long floor) {
-    return restarts.size() < RESTARTS_KEPT || restarts.getFirst().base() <= floor;
+    return hasEveryRestart
+        || restarts.size() < RESTARTS_KEPT
+        || restarts.getFirst().base() <= floor;
   }
 
   /** The base of the last restart, or 0. */

@@ -7,7 +7,6 @@ import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Problem;
-import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Periodic;
@@ -43,7 +42,7 @@ public final class ArchiveService implements AutoCloseable {
   private final Archiver.Host host;
   private final Reach reach;
   private final UnarchivedLog log;
-  private final ArchiveStore store;
+  private final RelayedStore store;
   private final Archiver archiver;
   private final FormerTenant formerTenant;
   private final List<Thread> threads = new ArrayList<>();
@@ -109,9 +108,17 @@ public final class ArchiveService implements AutoCloseable {
     return formerTenant;
   }
 
-  /** Runs a {@link StartCheck}. It blocks. */
-  public StartCheck.Finding checkStart(Supplier<CatalogImage> confirmed) throws IOException {
-    return StartCheck.run(store.early(host.cluster()), host.cluster(), confirmed);
+  /**
+   * Runs a {@link StartCheck}. It blocks. The disks may be from before the cluster had its store or
+   * its feature level, so neither decides whether it runs.
+   *
+   * @param hasStore whether the place must have the cluster's mark
+   */
+  public StartCheck.Finding checkStart(boolean hasStore, Supplier<CatalogImage> confirmed)
+      throws IOException {
+    return store.hasOnlyEarlierRelease()
+        ? new StartCheck.NoLoss() // Until they are upgraded, the archiver finds a loss afterwards.
+        : StartCheck.run(store.early(hasStore ? host.cluster() : 0), host.cluster(), confirmed);
   }
 
   private interface Step {

@@ -3,14 +3,13 @@ package dev.tidemark.coordinator.archive;
 import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells empty coordinators whether their store has another cluster's claim and archive. If every
- * process has restarted, nothing else shows that they have lost their disks ({@code
- * LostDisksTest}).
+ * Tells empty coordinators whether their store has another cluster's claim. If every process has
+ * restarted, nothing else shows that they have lost their disks ({@code LostDisksTest}). That
+ * cluster may have been lost before its first snapshot, so no archive is asked for.
  */
 public final class FormerTenant {
   private static final long PATIENCE_MS = 3_000;
@@ -35,14 +34,8 @@ public final class FormerTenant {
     if (sighting == Sighting.NONE) {
       return;
     }
-    List<String> others =
-        store.claims().stream()
-            .filter(key -> !key.equals(ObjectStore.claimKey(ownCluster)))
-            .toList();
     boolean found =
-        !others.isEmpty()
-            && new ArchiveReader(store)
-                .clusters().stream().map(ObjectStore::claimKey).anyMatch(others::contains);
+        store.claims().stream().anyMatch(key -> !key.equals(ObjectStore.claimKey(ownCluster)));
     sighting = found ? Sighting.FOUND : Sighting.NONE;
     looked.complete(true);
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.model.ArchiveRequest;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.wire.ArchiveRelay;
 import dev.tidemark.wire.Connection;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ final class RelayedStore implements ArchiveStore {
 
   @Override
   public ArchiveRequest.Reply serve(ArchiveRequest request) throws IOException {
-    Iterator<Connection> unasked = peersInTurn().iterator();
+    Iterator<Connection> unasked = peersInTurn(request).iterator();
     var answers = new LinkedBlockingQueue<Answer>();
     String why = "no query node or worker is connected";
     try {
@@ -85,16 +87,32 @@ final class RelayedStore implements ArchiveStore {
         .map(Favourite::peer);
   }
 
-  private List<Connection> peersInTurn() {
-    return Stream.of(favoured(), some(Reach.Kind.WORKER), some(Reach.Kind.NODE))
+  private List<Connection> peersInTurn(ArchiveRequest request) {
+    Predicate<Connection> understands =
+        peer -> !(request instanceof ArchiveRequest.EarlyRead) || readsEarly(peer);
+    return Stream.of(
+            favoured().filter(understands),
+            some(Reach.Kind.WORKER, understands),
+            some(Reach.Kind.NODE, understands))
         .flatMap(peers -> peers)
         .distinct()
         .toList();
   }
 
-  private Stream<Connection> some(Reach.Kind kind) {
+  private Stream<Connection> some(Reach.Kind kind, Predicate<Connection> understands) {
     var all = new ArrayList<>(reach.connections(kind));
     Collections.shuffle(all);
-    return all.stream().limit(ASKED_OF_EACH_KIND);
+    return all.stream().filter(understands).limit(ASKED_OF_EACH_KIND);
+  }
+
+  /** Whether nodes or workers are there, and all run a release that cannot read early. */
+  boolean hasOnlyEarlierRelease() {
+    List<Connection> peers =
+        Stream.of(Reach.Kind.values()).flatMap(kind -> reach.connections(kind).stream()).toList();
+    return !peers.isEmpty() && peers.stream().noneMatch(RelayedStore::readsEarly);
+  }
+
+  private static boolean readsEarly(Connection peer) {
+    return peer.supports(FeatureLevels.SECOND);
   }
 }

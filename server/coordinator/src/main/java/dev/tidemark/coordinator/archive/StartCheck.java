@@ -2,8 +2,11 @@ package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ArchiveStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +28,8 @@ public final class StartCheck {
   /** It has all that the catalog has, and more. */
   public record Behind(CatalogImage archived, long timeMs) implements Finding {}
 
-  /** It has changes that the catalog lacks, but is damaged or lacks some of the catalog's. */
-  public record Lost() implements Finding {}
+  /** It has changes that the catalog lacks, and cannot give them back, for this reason. */
+  public record Lost(String why) implements Finding {}
 
   private StartCheck() {}
 
@@ -41,16 +44,20 @@ public final class StartCheck {
     if (!showsLoss(store, cluster, confirmed)) {
       return new NoLoss();
     }
+    ArchivedState latest;
     try {
-      ArchivedState latest =
+      latest =
           new ArchiveReader(store).read(new ArchiveReader.Wanted(Long.MAX_VALUE, cluster, false));
-      if (Provenance.continues(latest.image(), confirmed.get())) {
-        return new Behind(latest.image(), latest.timeMs());
-      }
     } catch (DamagedArchiveException e) {
-      LOG.warn("The group cannot catch up from the archive: {}", e.getMessage());
+      LOG.debug("The group cannot catch up", e);
+      return new Lost("the archive is damaged");
     }
-    return new Lost();
+    if (!Provenance.continues(latest.image(), confirmed.get())) {
+      return new Lost("the disks may have changes that the archive lacks");
+    }
+    return latest.image().level() >= FeatureLevels.SECOND
+        ? new Behind(latest.image(), latest.timeMs())
+        : new Lost("the upgrade has not been finalized");
   }
 
   private static boolean showsLoss(
@@ -59,13 +66,16 @@ public final class StartCheck {
     if (own.snapshots().isEmpty()) {
       return false;
     }
+    ArchivedSnapshot last = own.snapshots().getLast();
+    List<LogPart> log = LogPart.beyond(store, last.generation(), last.position());
+    long end = log.isEmpty() ? last.position() : log.getLast().to();
     try {
-      ArchivedSnapshot.Head head = own.snapshots().getLast().head(store);
-      long end = own.end(store).position();
-      return head.showsLossOf(confirmed.get(), end);
+      return last.head(store).showsLossOf(confirmed.get(), end);
     } catch (DamagedArchiveException e) {
-      LOG.warn("The log cannot be compared with the archive, since {}", e.getMessage());
-      return false;
+      LOG.warn("The log is compared with the archive only by length, since {}", e.getMessage());
+      CatalogImage catalog = confirmed.get();
+      return catalog.position() < end
+          && catalog.provenance().unbrokenSince() < Restore.base(last.timeMs());
     }
   }
 }

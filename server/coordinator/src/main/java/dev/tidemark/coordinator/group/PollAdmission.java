@@ -68,7 +68,7 @@ final class PollAdmission {
       roster.markWhole();
       return round.heard().stream().anyMatch(MemberStatus::blank)
           ? Optional.of("until every member has joined the new group")
-          : Optional.empty();
+          : unknownSkip(round);
     }
     if (!round.unexplainedBlanks().isEmpty()) {
       return Optional.of(needsForce(round));
@@ -82,15 +82,24 @@ final class PollAdmission {
     if (leaps(round)) {
       return Optional.of("until its term is past any that the lost disks may have");
     }
+    return unknownSkip(round);
+  }
+
+  private Optional<String> unknownSkip(RollCall round) {
     return restsOnDisksAlone(round) && !allKnowOfSkip(round)
         ? Optional.of("until every member knows that a majority has restarted")
         : Optional.empty();
   }
 
-  /** A member with no entries may only be the last of a new group to pass. */
+  /**
+   * A majority may have confirmed what no disk has now, whether its disks are older or were given
+   * up. Any other member may only be the last of a new group to pass.
+   */
   private boolean restsOnDisksAlone(RollCall round) {
-    String self = roster.self().id();
-    return round.isHeld(self) && round.hasEntries(self) && !round.doubtfulMajority().isEmpty();
+    return !roster.isAlone() // A lone member orders its skip as it starts.
+        && round.isHeld(roster.self().id())
+        && !round.doubtfulMajority().isEmpty()
+        && (roster.hasRestarted() || round.lacksNeededDisk());
   }
 
   /** Whoever comes to lead must log it, and that may be a member that has not restarted. */

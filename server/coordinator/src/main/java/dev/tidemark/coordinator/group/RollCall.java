@@ -89,11 +89,6 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
             .allMatch(s -> s.term() == 0 && s.logEnd().equals(LogEnd.EMPTY));
   }
 
-  boolean hasEntries(String seat) {
-    MemberStatus status = answers.get(seat);
-    return status != null && !status.logEnd().equals(LogEnd.EMPTY);
-  }
-
   boolean isHeld(String seat) {
     return answers.containsKey(seat) && !takesPart(seat);
   }

@@ -40,6 +40,7 @@ public final class Roster {
 
   private final Path file;
   private final Member self;
+  private final boolean hasRestarted;
   private volatile long group;
   private volatile Map<String, Member> seats;
 
@@ -67,6 +68,7 @@ public final class Roster {
       forcedAtMs = saved.forcedAtMs();
       seats = merged(saved.replacements());
     }
+    hasRestarted = group != NO_GROUP;
   }
 
   /** One flipped bit would otherwise make this a member of another cluster, or a whole one. */
@@ -98,6 +100,11 @@ public final class Roster {
   /** A random number that tells this group from any other, even one with the same members. */
   public long group() {
     return group;
+  }
+
+  /** Whether its directory belonged to a group before this start, and so may be an older copy. */
+  public boolean hasRestarted() {
+    return hasRestarted;
   }
 
   public boolean isForeign(long otherGroup) {

@@ -7,23 +7,28 @@ import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.FeatureLevels;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StartCheckTest {
   private final ArchivingGroup group = new ArchivingGroup(Duration.ZERO, 1 << 20);
 
   @BeforeEach
   void archiveAShop() throws IOException {
+    group.commit(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
     group.create("shop");
     group.second();
   }
@@ -36,7 +41,7 @@ class StartCheckTest {
   @MethodSource("seeds")
   void disksFromAnyEarlierMomentAreGivenAllThatWasArchived(int seed) throws IOException {
     var dice = new Random(seed);
-    var copies = new ArrayList<CatalogImage>();
+    var copies = new ArrayList<>(List.of(new Catalog().image(), group.log.getFirst().image()));
     for (int step = 0; step < 25; step++) {
       copies.add(group.catalog.image());
       switch (dice.nextInt(9)) {
@@ -62,6 +67,35 @@ class StartCheckTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {14, 15, 16, 40})
+  void soAreDisksFromBeforeManyRestarts(int restarts) throws IOException {
+    var copies = new ArrayList<>(List.of(new Catalog().image()));
+    for (int restart = 0; restart < restarts; restart++) {
+      copies.add(group.catalog.image());
+      group.startOn(group.catalog);
+      group.append("shop");
+      group.second();
+    }
+
+    for (CatalogImage copy : copies) {
+      assertThat(check(copy)).isInstanceOf(StartCheck.Behind.class);
+    }
+  }
+
+  /** The release before could not read the entry that catches up. */
+  @Test
+  void aLossIsFoundBeforeTheUpgradeIsFinalizedButNotMended() throws IOException {
+    var early = new ArchivingGroup(Duration.ZERO, 1 << 20);
+    early.create("shop");
+    CatalogImage copy = early.catalog.image();
+    early.append("shop");
+    early.second();
+
+    assertThat(StartCheck.run(early.store, early.cluster, () -> copy))
+        .isEqualTo(new StartCheck.Lost("the upgrade has not been finalized"));
+  }
+
   @Test
   void disksWithWritesOfTheirOwnAreNotOverwritten() throws IOException {
     CatalogImage common = group.catalog.image();
@@ -73,18 +107,23 @@ class StartCheckTest {
     group.append("shop");
     group.second();
 
-    assertThat(check(shorter)).isEqualTo(new StartCheck.Lost());
-    assertThat(check(longer)).isEqualTo(new StartCheck.Lost());
+    assertThat(check(shorter)).isInstanceOf(StartCheck.Lost.class);
+    assertThat(check(longer)).isInstanceOf(StartCheck.Lost.class);
   }
 
-  @Test
-  void aDamagedArchiveStillShowsTheLoss() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"archive/.*snapshot", "histories/.*snapshot"})
+  void aDamagedArchiveStillShowsTheLoss(String damaged) throws IOException {
     CatalogImage copy = group.catalog.image();
     group.append("shop");
     group.second();
-    group.store.keys("archive/.*snapshot").forEach(group.store.files::remove);
+    group.store.keys(damaged).forEach(key -> group.store.files.put(key, new byte[1]));
 
-    assertThat(check(copy)).isEqualTo(new StartCheck.Lost());
+    assertThat(check(copy)).isEqualTo(new StartCheck.Lost("the archive is damaged"));
+    assertThat(check(group.catalog.image())).isEqualTo(new StartCheck.NoLoss());
+    assertThat(check(Breaks.forced(copy, Restore.base(group.nowMs)).image()))
+        .as("once the loss is accepted")
+        .isEqualTo(new StartCheck.NoLoss());
   }
 
   @Test

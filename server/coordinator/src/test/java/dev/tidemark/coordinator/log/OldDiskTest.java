@@ -7,12 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +70,34 @@ class OldDiskTest {
       assertThat(group.ids())
           .map(id -> group.get(id).log.status().skips().isOwed())
           .containsOnly(count > 1);
+    }
+  }
+
+  /** The member that ran on may lack what the other two confirmed. */
+  @Test
+  void andOnceAMajorityIsGivenUpBesideOneThatRanOn() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.assertNothingLost();
+      for (String id : List.of("c1", "c2")) {
+        group.stop(id);
+        group.wipe(id);
+      }
+      group.startAllWithOperator();
+      assertThat(group.ids()).allMatch(id -> group.get(id).log.status().skips().isOwed());
+    }
+  }
+
+  @Test
+  void andOnceAllHaveGoneBackToBeforeTheirFirstEntry() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.assertNothingLost();
+      group.stopAll();
+      for (String id : group.ids()) {
+        FileUtils.deleteFully(dir.resolve(id).resolve("raft"));
+        Files.delete(dir.resolve(id).resolve("applied"));
+      }
+      group.startAll();
+      assertThat(group.ids()).allMatch(id -> group.get(id).log.status().skips().isOwed());
     }
   }
 
