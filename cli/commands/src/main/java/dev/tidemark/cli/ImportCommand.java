@@ -210,6 +210,7 @@ final class ImportCommand implements Callable<Integer> {
       job.created(collection, source);
       if (replacement != null) {
         replacement.begin(fields, fields, definition.shards);
+        requireNoRows(client);
       }
     } else if (replacement != null && !fields.containsAll(known)) {
       replacement.beginAgain(existing.get(), fields, definition.shards);
@@ -234,6 +235,21 @@ final class ImportCommand implements Callable<Integer> {
             ? () -> job.unknownIds().describe(saved)
             : () -> replacement.describe(saved));
     awaitService(client, collection, saved.change(), output);
+  }
+
+  /**
+   * A feed that waits for the collection writes as soon as it exists, and a publish keeps only what
+   * came after its draft began ({@code ImportErasureTest}).
+   */
+  private void requireNoRows(TidemarkClient client) {
+    long saved = client.admin().status(collection).saved();
+    var count = SearchRequest.builder().limit(0).minChange(saved).timeoutMs(SERVICE_WAIT_MS);
+    if (saved > 0 && client.search(collection, count.build()).total() > 0) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "another feed has written to %s since it was created. To keep those rows, import with --upsert in place of --replace"
+              .formatted(collection));
+    }
   }
 
   private CollectionSpec specOf(List<Field> fields) {

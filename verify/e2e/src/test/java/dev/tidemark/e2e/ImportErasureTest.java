@@ -198,6 +198,34 @@ class ImportErasureTest {
     assertThat(row("bare").path("stock").asInt(0)).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"bare", "other"})
+  void soIsOneThatComesBeforeTheDraftOfAFirstReplacement(String id) throws IOException {
+    cli.ok("drop", shop, "--yes");
+    Path feed = file("id,stock\n%s,7\n".formatted(id));
+    Consumer<String> arrives =
+        request -> {
+          if (request.endsWith("/drafts")) {
+            cli.ok("import", shop, feed, "--upsert");
+          }
+        };
+    try (var gateway = new Gateway(new Http(Clusters.shared().url()), arrives, (_, _) -> true)) {
+      String url = "--url=" + gateway.url();
+      assertThat(
+              Cli.OFFLINE.fails(
+                  "import",
+                  shop,
+                  file(TITLES),
+                  "--replace",
+                  "--field=stock:long",
+                  "--timeout=60",
+                  url))
+          .contains("another feed", "--upsert");
+    }
+
+    assertThat(row(id)).hasToString("{\"stock\":7}");
+  }
+
   @Test
   void soIsOneOfARepeatedIdWhoseFieldOnlyOtherIdsName() throws IOException {
     importBehind(
