@@ -13,4 +13,14 @@
 
 The later commit is no slower but for its slowest calls. It also has the speed work of f67d86e3, which can hide a cost of the fixes. They were not timed apart.
 
+The same command then ran 367849ef and aea62565 in turn. Each commit's first run failed its guards on latency, while other work took the host's CPU. No answer was wrong.
+
+| ms, in each run | 367849ef | aea62565 |
+| --- | --- | --- |
+| save, median | 10,617, 7.3, 5.9 | 17.9, 6.7, 6.1 |
+| save, p99 | 29,491, 26.8, 19.5 | 119, 22.9, 21.8 |
+| freshness, p99 | 29,753, 51.5, 38.7 | 225, 41.0, 39.7 |
+| search, median | 104, 3.4, 3.1 | 6.1, 3.2, 2.9 |
+| search, p99 | 893, 20.6, 16.0 | 61.7, 15.7, 15.0 |
+
 This workload has no import, delete by filter, phrase, restore or own engine. Their fixes do cost more, as each file in [`bugs`](bugs) says, and were not timed in this way.
