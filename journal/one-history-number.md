@@ -21,7 +21,7 @@ A restore, a forced start and a start on older disks each take the catalog back,
 | worker | spills, read-backs | Only the leader that ordered them hears their result. |
 | worker | an order to delete files | It has no file of a state that the archive keeps. After a forced start it does only what it could have done a moment before. |
 | pipeline | uploaded files | Their upload epoch has ended. |
-| pipeline | a compaction without files | A worker verifies it against its inputs. An own engine's is refused for ten minutes. |
+| pipeline | the segments that it has listed | A worker verifies a compaction against its inputs. An own engine's segments [get new ids](bugs/RESTORE-27.md). |
 | client | its cluster's name | It passes only to a cluster that was restored in that one's place. |
 | client | the highest version that it has seen | Every later version is above it. |
 | client | write tokens | A restore or forced start fences them all. |
@@ -30,7 +30,7 @@ A restore, a forced start and a start on older disks each take the catalog back,
 
 A collection that is restored alone gets a new id, which all of these compare too.
 
-A write that a client decided on before a break, and sends after it, is a new write. That includes a seal that only removes segments.
+A write that a client decided on before a break, and sends after it, is a new write.
 
 ## Options
 

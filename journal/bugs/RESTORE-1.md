@@ -8,7 +8,7 @@
 
 **Fix.** Each submitted change carries the [history number](../one-history-number.md) of the rules that it was built by, and `HistoryRules` refuses any other. That covers every kind of job, and large writes, which are built again. A job of a worker that does not send the number is taken only by the leader that ordered it. A delete by filter carries the number under which it sought its matches.
 
-A pipeline's change is dated by the upload epoch of its files, which a restore ends. An own engine's compaction without outputs has no file, and nothing verifies it. It is therefore refused for as long as one from before the restore could still arrive, which is ten minutes.
+A pipeline's change is dated by the upload epoch of its files, which a restore ends. That was not enough for an own engine, whose segments [now get new ids](RESTORE-27.md).
 
 **Cost.** The jobs that are running when a majority of the coordinators restarts are done again. A delete by filter makes one more call to the leader.
 

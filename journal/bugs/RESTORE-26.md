@@ -10,4 +10,6 @@
 
 **Cost.** If some of those are gone for good, a restore that does not fit is let through, and its collections are `blocked` until there is room.
 
-**Test.** `UnweighedTest.nodesThatRunOnCountBesideOneThatHasRestarted`.
+**A second case.** One index swap of 40 MB waited for room on nodes of 16 MiB, as the manual allows. No backup or archive of that cluster could then be restored onto such nodes, since the check counted the swap. A waiting change now counts only if it frees room.
+
+**Tests.** `UnweighedTest.nodesThatRunOnCountBesideOneThatHasRestarted` and `aChangeThatWaitedForRoomDoesNotCount`.

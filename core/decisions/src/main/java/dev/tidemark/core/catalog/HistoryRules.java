@@ -1,11 +1,12 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +19,13 @@ public final class HistoryRules {
 
   /**
    * A compaction leaves out the rows that later writes hide. If a restore has undone those writes,
-   * its inputs are still there, and it would delete the rows that have come back.
+   * its inputs are still there, and it would delete the rows that have come back. See also {@link
+   * SegmentRenumbering}.
    */
-  public static void requireBuiltInThis(Catalog catalog, CollectionSpec spec, Call.Submit call) {
+  public static void requireBuiltInThis(Catalog catalog, CollectionState state, Call.Submit call) {
     boolean same =
         call.history() != null
-            ? call.history() == spec.history()
+            ? call.history() == state.spec().history()
             : call.job() == null || call.job().term() == catalog.term();
     if (!same && call.external()) {
       throw new TidemarkException(
@@ -34,16 +36,24 @@ public final class HistoryRules {
       throw conflict("the coordinators were restored or restarted since these objects were built");
     }
 
-    // Any other compaction is dated by its files' upload epoch, or is verified against its inputs.
-    long loss = Breaks.lastLoss(catalog, spec);
-    if (loss > 0
-        && spec.opaque()
-        && call.change() instanceof Change.Compact compact
-        && compact.outputs().isEmpty()
-        && catalog.uploadFloor() < loss
-        && compact.inputs().stream().allMatch(input -> input.segment() < loss)) {
+    long loss = Breaks.lastLoss(catalog, state.spec());
+    List<Long> older =
+        state.spec().opaque()
+            ? Alterations.namedBy(call.change()).stream().filter(id -> id < loss).toList()
+            : List.of();
+    if (older.isEmpty()) {
+      return;
+    }
+    if (Stream.of(state.current(), SavedRows.asVersion(state))
+        .noneMatch(version -> version.piece(older.getFirst()).isPresent())) {
       throw conflict(
-          "a compaction without outputs does not show that it began after the last restore or forced start; work it out again once that is ten minutes ago, or remove its inputs by a seal");
+          "segment %d is from before a restore or forced start, which may have undone what this change builds on; list the segments and work it out again"
+              .formatted(older.getFirst()));
+    }
+    // Below feature level 2 they keep their ids, so only its files' upload epoch dates a change.
+    if (call.change().objects().isEmpty() && catalog.uploadFloor() < loss) {
+      throw conflict(
+          "a change without files does not show that it began after the last restore or forced start; work it out again once that is ten minutes past");
     }
   }
 

@@ -132,6 +132,8 @@ public final class Restore {
         live.nodes(),
         backup.collections().stream()
             .map(state -> renumbered(essence(state), base, base - backup.uploadEpoch(), heirs))
+            .map(
+                state -> live.level() < FeatureLevels.SECOND ? state : SegmentRenumbering.of(state))
             .toList(),
         backup.receipts(),
         CellDirectory.restored(live, backup, base),

@@ -53,7 +53,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    HistoryRules.requireBuiltInThis(planner.catalog(), state.spec(), call);
+    HistoryRules.requireBuiltInThis(planner.catalog(), state, call);
     call.writes().forEach(write -> requireMatchedInEdition(state, write));
     carryOver.checking(runtime, call);
     List<Waiting> superseded =

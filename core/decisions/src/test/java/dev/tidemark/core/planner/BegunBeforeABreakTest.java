@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.InPlaceRestore;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
@@ -21,11 +23,14 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Reindex;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class BegunBeforeABreakTest {
   private static final long NOW_MS = 1_800_000_000_000L;
   private static final long BASE = Restore.base(NOW_MS);
+  private static final String OWN = "own";
   private static final String DRAFT = "shop/next";
 
   enum Break {
@@ -109,17 +115,84 @@ class BegunBeforeABreakTest {
 
   @ParameterizedTest
   @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
-  void norIsAnOwnEnginesCompactionWithOrWithoutFiles(Break kind) {
-    var opaque = new CollectionSpec("own", 0, 1, 1, List.of(), Map.of()).withSettings(Map.of());
-    rig.call(new Call.Create(opaque, 0));
-    rig.write("own", MB);
-    Change smaller = compaction("own", List.of(rig.content("own", ShardSet.of(0), 1, 100)));
-    Change nothing = compaction("own", List.of());
+  void norIsAnOwnEnginesChangeOfOlderSegmentsHoweverLateItsFilesAre(Break kind) {
+    long listed = fillOwn();
     goBack(kind, rig.log.image());
 
-    CollectionSpec spec = rig.state("own").spec();
-    assertConflict(Call.Submit.of(spec, List.of(), smaller, true), "too long ago");
-    assertConflict(Call.Submit.of(spec, List.of(), nothing, true), "without outputs");
+    for (Change change : changesOf(listed)) {
+      assertConflict(ofOwn(change), "list the segments");
+    }
+    long relisted = rig.state(OWN).current().pieces().getFirst().id();
+    assertThat(rig.call(ofOwn(changesOf(relisted).getFirst())).repeated()).isFalse();
+    rig.pass(2_000);
+    assertThat(rig.state(OWN).current().pieces()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  void itsChangesThatWaitedAreServedUnderTheNewIds(Break kind) {
+    long first = fillOwn();
+    IntStream.range(0, 3).forEach(_ -> rig.write(OWN, MB));
+    rig.nodes.values().forEach(node -> node.neverOpensNextOf.add(OWN));
+    List.of(
+            changesOf(first).get(0),
+            changesOf(first + 1).get(2),
+            changesOf(first + 2).get(3),
+            changesOf(first + 3).get(4))
+        .forEach(change -> rig.call(ofOwn(change)));
+    assertThat(rig.state(OWN).waiting()).hasSize(4);
+    List<Piece> saved = SavedRows.of(rig.state(OWN)).pieces();
+    goBack(kind, rig.log.image());
+
+    assertThat(rig.state(OWN).waiting()).isEmpty();
+    assertThat(rig.state(OWN).current().pieces())
+        .allMatch(piece -> piece.id() > BASE)
+        .extracting(Piece::content)
+        .isEqualTo(saved.stream().map(Piece::content).toList());
+  }
+
+  @Test
+  void belowLevelTwoItsChangesAreDatedByTheirFilesOrWait() {
+    long listed = fillOwn();
+    List<Change> changes = changesOf(listed);
+    lead(new Catalog(Restore.into(CatalogImage.EMPTY, rig.log.image(), BASE)));
+
+    for (Change change : changes) {
+      assertConflict(ofOwn(change), change.objects().isEmpty() ? "without files" : "too long ago");
+    }
+  }
+
+  /** Returns the id of its one segment. */
+  private long fillOwn() {
+    var opaque = new CollectionSpec(OWN, 0, 1, 1, List.of(), Map.of()).withSettings(Map.of());
+    rig.call(new Call.Create(opaque, 0));
+    rig.write(OWN, MB);
+    return rig.state(OWN).current().pieces().getFirst().id();
+  }
+
+  /** Every kind of change that names a segment. Those without files are first. */
+  private List<Change> changesOf(long segment) {
+    List<Change.Input> input = List.of(new Change.Input(segment, ShardSet.of(0)));
+    return List.of(
+        new Change.Seal(List.of(), List.of(segment), List.of()),
+        new Change.Compact(input, List.of(), false),
+        new Change.Compact(input, List.of(ownFile()), false),
+        new Change.Swap(segment, ownIndex()),
+        new Change.Seal(
+            List.of(), List.of(), List.of(new Reindex(segment, List.of(ownIndex()), List.of()))),
+        new Change.Seal(List.of(ownFile()), List.of(segment), List.of()));
+  }
+
+  private Content ownFile() {
+    return rig.content(OWN, ShardSet.of(0), 1, 100);
+  }
+
+  private Index ownIndex() {
+    return new Index("deleted", new IndexSettings.Opaque(Map.of()), ownFile().rows());
+  }
+
+  private Call.Submit ofOwn(Change change) {
+    return Call.Submit.of(rig.state(OWN).spec(), List.of(), change, true);
   }
 
   @ParameterizedTest
@@ -259,10 +332,13 @@ class BegunBeforeABreakTest {
 
   private void goBack(Break kind, CatalogImage to, long nowMs) {
     long base = Restore.base(nowMs);
+    var empty = new Catalog();
+    empty.replay(new CatalogRecord.LevelRaised(to.level()));
+    CatalogImage fresh = empty.image();
     lead(
         switch (kind) {
-          case BACKUP -> new Catalog(Restore.into(CatalogImage.EMPTY, to, base));
-          case ARCHIVE -> InPlaceRestore.into(CatalogImage.EMPTY, to, base);
+          case BACKUP -> new Catalog(Restore.into(fresh, to, base));
+          case ARCHIVE -> InPlaceRestore.into(fresh, to, base);
           case FORCED -> Breaks.forced(to, base);
           case OLD_DISKS -> {
             var catalog = new Catalog(to);

@@ -11,10 +11,14 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Ways into the catalog that ask for no room. Each is tried with enough memory, and without. */
@@ -45,6 +49,20 @@ class UnweighedTest {
         .isEmpty();
     assertThat(RestoreRoom.obstacle(withFirstNodeOf(10 * MB), archived.nodes(), archived))
         .hasValueSatisfying(why -> assertThat(why).contains("have " + 40 * MB));
+  }
+
+  @Test
+  void aChangeThatWaitedForRoomDoesNotCount() {
+    rig.addNodes(1, 100 * MB);
+    var opaque = new CollectionSpec("own", 0, 1, 1, List.of(), Map.of()).withSettings(Map.of());
+    rig.call(new Call.Create(opaque, 0));
+    rig.write("own", MB);
+    var file = rig.content("own", ShardSet.of(0), 1, 200 * MB).rows();
+    var swap = new Change.Swap(1, new Index("big", new IndexSettings.Opaque(Map.of()), file));
+    rig.call(Call.Submit.of(rig.state("own").spec(), List.of(), swap, true));
+
+    assertThat(rig.state("own").waiting()).hasSize(1);
+    assertThat(RestoreRoom.obstacle(withFirstNodeOf(100 * MB), rig.log.image())).isEmpty();
   }
 
   private static CatalogImage withFirstNodeOf(long budget) {

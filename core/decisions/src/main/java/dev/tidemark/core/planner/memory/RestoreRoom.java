@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 /**
  * Weighs a whole restore against the nodes that have joined. A wrong refusal would stop a recovery,
  * so it asks only for the least that could serve it: one copy of each collection that stays in
- * memory, and of the largest that is on demand.
+ * memory, and of the largest that is on demand. A change that still waited may have lacked room in
+ * the old cluster too, so it counts only if it frees some.
  */
 public final class RestoreRoom {
   private RestoreRoom() {}
@@ -49,6 +50,9 @@ public final class RestoreRoom {
   private static LongStream charges(CatalogImage backup, boolean onDemand) {
     return backup.collections().stream()
         .filter(state -> state.draft() == null && state.spec().onDemand() == onDemand)
-        .mapToLong(state -> SavedRows.asVersion(state).all().charge());
+        .mapToLong(
+            state ->
+                Math.min(
+                    state.current().all().charge(), SavedRows.asVersion(state).all().charge()));
   }
 }
