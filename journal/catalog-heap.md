@@ -15,7 +15,7 @@ Calls within every stated limit could fill a coordinator's heap, with [definitio
 | Lines in checkpoints and in drafts' changes, until a worker stores them | An eighth | A switch whose collection would hold more than stays free. |
 | Lines that drafts began with | A sixteenth | A new draft, by the same rule. |
 
-The catalog knows no tenants. One that may create any number of collections can therefore use up the first two rooms, and get others' creates and new definitions refused. Their writes and searches go on.
+A tenant has [a share](bugs/SHARE-6.md) of the first two rooms. [Following drafts](bugs/HEAP-8.md), [calls' receipts](bugs/HEAP-9.md) and [sources](bugs/HEAP-10.md) were charged later.
 
 ## What was not chosen
 

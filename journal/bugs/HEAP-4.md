@@ -8,6 +8,6 @@
 
 **Fix.** Each node's ledger counts the different lists of its copies and drafts, and rows stop that much earlier. An on-demand copy has its list in its own charge, and in the room that it needs to wake. Setting synonyms asks `RoomCheck`, and can get `no_room`. Deletes, and the loads of what is saved, keep their lines, so a `memory` collection that the last release filled is served as before.
 
-**Cost.** A move or a new copy is not refused for its list: its node then takes fewer rows. A sleeper that the last release filled to its line cannot wake on a node where lists take over 2% of the budget, until they are shortened or memory is added. Fields and an own engine's settings are still charged only to the coordinators.
+**Cost.** A move or a new copy is not refused for its list: its node then takes fewer rows. At first the charge [kept a full sleeper from waking](WAKE-10.md). Fields and an own engine's settings are still charged only to the coordinators.
 
 **Tests.** `HeapSharesTest.synonymsNeedRoomOnTheirNodes`, which was expected to fail, and the two before it.

@@ -8,8 +8,8 @@
 
 **Fix.** `CatalogHeap` charges the lines in drafts' waiting seals, against a shared room of twice the tails'. A draft that has unconverted lines and no room for more stops taking its collection's writes, and its publish gets 409. The collection's writers are not slowed. That takes a new record, so it holds from feature level 2. A first attempt only recorded a miss, and the script still ended the coordinator, since a follower goes on after one.
 
-**Cost.** A draft that stays blocked through more than a sixteenth of a heap of small writes must be made again, or published with `discard_changes`. The room can be passed by what each draft takes before it is known to be blocked.
+**Cost.** A draft that stays blocked through more than a sixteenth of a heap of small writes must be made again, or published with `discard_changes`.
 
-**A regression.** A model that tested this fix saw blocked drafts crowd out another collection's healthy one. A draft that is not blocked is now held only to a sixteenth of the heap by itself. Nothing bounds the sum of those, except that the workers which convert their lines also make the flushes that add to them.
+**A regression.** A model that tested this fix saw blocked drafts crowd out another collection's healthy one. Drafts that are not blocked now have [room of their own](HEAP-8.md).
 
 **Test.** `HeapSharesTest.copiesThatCannotBuildWhatTheyFollowStopFollowing`, which failed before.

@@ -95,10 +95,7 @@ record NodeService(
 
   @Override
   public <R> CompletableFuture<R> change(Call<R> call, Arrival arrival) {
-    return send(
-        Call.collectionOf(call),
-        arrival,
-        token -> call(new Call.Guarded<>(call, arrival.key(), arrival.digest(), token)));
+    return send(Call.collectionOf(call), arrival, token -> call(arrival.guard(call, token)));
   }
 
   private <R> CompletableFuture<R> send(

@@ -91,12 +91,28 @@ final class ExternalChanges {
     try {
       verify(admitted.rules(), change);
       fit = withWantedRevisions(admitted.rules(), change);
+      write = write.withLines(0, hasOnlyUnrevisedDeletes(admitted.rules(), change));
       laps.ended(Stage.BUILD);
     } catch (TidemarkException refusal) {
       // Once a change is saved, its inputs and later its own objects go. A twin may just have been.
       return Optional.ofNullable(catalog.call(admit).saved()).orElseThrow(() -> refusal);
     }
     return catalog.call(Call.Submit.of(admitted.rules().spec(), List.of(write), fit, true));
+  }
+
+  /** Only deletes are read again, since the catalog gives other writes no more room for it. */
+  private boolean hasOnlyUnrevisedDeletes(BuildRules rules, Change change) throws IOException {
+    if (!(change instanceof Change.Seal seal)
+        || seal.segments().stream().anyMatch(it -> it.deleteCount() < it.rowCount())) {
+      return false;
+    }
+    for (Content segment : seal.segments()) {
+      if (segment.editCount() > 0
+          && !builder.revisedIds(rules, segment.rows(), 0, segment.rowCount()).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

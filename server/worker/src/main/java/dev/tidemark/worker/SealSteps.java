@@ -2,6 +2,7 @@ package dev.tidemark.worker;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Outcome;
@@ -72,6 +73,11 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed> 
     @Override
     public int lines() {
       return rows.size();
+    }
+
+    @Override
+    public boolean isUnrevised() {
+      return rows.stream().allMatch(row -> row.edit().revision() == Edit.NO_REVISION);
     }
 
     @Override

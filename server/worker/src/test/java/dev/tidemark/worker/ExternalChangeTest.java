@@ -12,9 +12,12 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExternalChangeTest extends WorkerFixture {
   private Change.Seal built() throws IOException {
@@ -76,6 +79,25 @@ class ExternalChangeTest extends WorkerFixture {
         .extracting(Content::rows)
         .isEqualTo(old.segments().stream().map(Content::rows).toList());
     assertSavedObjectsAreReadable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCatalogIsToldOfDeletesThatHaveNoRevision(boolean revised) throws Exception {
+    byte[] body =
+        ("{'id':'a','_delete':true,'_if':[{'field':'price','gt':1}]}\n{'id':'b','_delete':true%s}")
+            .formatted(revised ? ",'_revision':7" : "")
+            .replace('\'', '"')
+            .getBytes(StandardCharsets.UTF_8);
+
+    seal(body);
+    try (var pipeline = new SegmentPipeline(storeLocation(), () -> coordinator.rules)) {
+      submit(pipeline.seal(body).change());
+    }
+
+    assertThat(coordinator.saved)
+        .extracting(saved -> saved.writes().getFirst().unrevised())
+        .containsExactly(!revised, !revised);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.planner.memory.TailCharge;
+import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.SegmentBuilder;
 import dev.tidemark.engine.tail.TailRows;
@@ -73,6 +74,29 @@ class TailChargesTest {
               tail.stream().mapToLong(entry -> TailCharge.most(entry, spec)).sum()
                   + FIXED_PER_OBJECT * built.objects().size());
     }
+  }
+
+  /** It tries each character by itself, and between those that an analyzer cuts or joins at. */
+  @ParameterizedTest
+  @ValueSource(strings = {"standard", "folded", "folded@2", "german@2"})
+  void noAnalyzerMakesMoreOfALineThanAnotherAnalyzerIsGivenRoomFor(String analyzer) {
+    var settings = IndexSettings.Text.named(analyzer);
+    double most = 0;
+    for (int each = ' '; each < 0x20000; each++) {
+      for (String between : isWorthTrying(each) ? List.of("", " ", "1", "a-") : List.<String>of()) {
+        String text = (Character.toString(each) + between).repeat(4);
+        double indexed = engine.mostIndexBytes(settings, text);
+        most = Math.max(most, indexed / text.getBytes(StandardCharsets.UTF_8).length);
+      }
+    }
+    // The readers of a small object take a quarter more, and the text itself is stored.
+    assertThat(1.25 * most + 3).isLessThanOrEqualTo(TailSizes.MOST_PER_BYTE_OF_ANY_ANALYZER);
+  }
+
+  /** Ideographs and syllables are many, and alike. */
+  private static boolean isWorthTrying(int character) {
+    return Character.isDefined(character)
+        && (character < 0x3400 || character >= 0xf900 || character % 64 == 0);
   }
 
   @Test

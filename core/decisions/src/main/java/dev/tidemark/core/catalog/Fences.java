@@ -19,7 +19,7 @@ public final class Fences {
   static final String ANY = "the fences";
 
   /** A subject takes as much of the heap as so many receipts. */
-  private static final long RECEIPTS_PER_SUBJECT = 16;
+  static final long RECEIPTS_PER_SUBJECT = 16;
 
   private static final String WITHOUT_TOKEN = "\nwithout a token";
 

@@ -255,9 +255,13 @@ public final class Receipts {
   /** Counts receipts that a collection or one of its drafts adds. */
   void charge(String collection, long count) {
     if (size() >= limit) {
-      charged.merge(DraftName.owner(collection), count, Long::sum);
-      chargedInAll += count;
+      chargeShare(DraftName.owner(collection), count);
     }
+  }
+
+  void chargeShare(String share, long count) {
+    charged.merge(share, count, Long::sum);
+    chargedInAll += count;
   }
 
   /**
@@ -266,17 +270,17 @@ public final class Receipts {
    * collections} also has a part that no other can take ({@code ReceiptSharesTest}).
    */
   void requireRoom(String collection, int count, int collections) {
-    if (size() + count <= limit) {
-      return;
-    }
-
-    long room = limit / CROWDED_EPOCHS_SHARE;
-    long own = charged.getOrDefault(DraftName.owner(collection), 0L) + count;
-    long assured = Math.max(LEAST_ASSURED, room / ASSURED_SHARE / Math.max(1, collections));
-    if (own > assured && !Shares.allows(own, chargedInAll + count, room)) {
+    if (size() + count > limit && !hasShare(DraftName.owner(collection), count, collections)) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
           "the catalog remembers too many of this collection's recent idempotency keys and fences; send fewer, larger writes, or give the coordinators a larger heap");
     }
+  }
+
+  boolean hasShare(String share, long count, int collections) {
+    long room = limit / CROWDED_EPOCHS_SHARE;
+    long own = charged.getOrDefault(share, 0L) + count;
+    long assured = Math.max(LEAST_ASSURED, room / ASSURED_SHARE / Math.max(1, collections));
+    return own <= assured || Shares.allows(own, chargedInAll + count, room);
   }
 }

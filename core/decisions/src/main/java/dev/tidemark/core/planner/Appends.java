@@ -19,6 +19,7 @@ import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -47,6 +48,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
           ErrorCode.CONFLICT, "these lines were checked for another definition");
     }
     Submissions.requireMatchedInEdition(state, call.write());
+    planner.heap().admitSources(state, List.of(call.write()));
     drafts.carryOver().checkingWrite(runtime);
     HeldWrites.requireNoStalledSwitch(runtime);
     boolean onlyDeletes = true;
@@ -115,12 +117,13 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
     long all = planner.settings().tailBytes();
     long own = Tail.MAX_BYTES;
     long has = runtime.state().tail().all().heapBytes() + bytes;
-    long allHave = planner.catalog().tailBytesWithCopies() + bytes;
+    int copies = 1 + planner.catalog().draftsOf(runtime.name()).size();
+    long allHave = planner.catalog().tailBytesWithCopies() + copies * bytes;
     if (!onlyDeletes) {
       all -= all / DELETES_SHARE;
       own -= own / DELETES_SHARE;
     }
-    if (has > own || !Shares.allows(has, allHave, all)) {
+    if (has > own || !Shares.allows(copies * has, allHave, all)) {
       runtime.jobs().flushes().want();
       Submissions.refuse(
           runtime,

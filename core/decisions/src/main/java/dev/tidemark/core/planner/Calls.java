@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.CallCharge;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
@@ -126,7 +127,9 @@ final class Calls {
       if (!(call instanceof Call.Guarded<R> guarded)) {
         carryOut(call, reply, refuse);
       } else if (guarded.call() instanceof Call.Steer) {
-        drafts.handle(guarded, new Outcome<>(reply, refuse));
+        planner
+            .heap()
+            .forTenant(guarded.scope(), () -> drafts.handle(guarded, new Outcome<>(reply, refuse)));
       } else if (isRepeat(guarded)) {
         answerRepeat(guarded.call(), reply, afterEffect);
       } else {
@@ -135,7 +138,11 @@ final class Calls {
           requireNoWriteSince(guarded.token(), drop.collection());
         }
         CatalogRecord.Called receipt = CallRules.receipt(planner.catalog(), guarded);
-        carryOut(guarded.call(), reply, afterEffect);
+        CallCharge charge = CallCharge.admit(planner.catalog(), guarded, receipt);
+        planner
+            .heap()
+            .forTenant(guarded.scope(), () -> carryOut(guarded.call(), reply, afterEffect));
+        charge.book();
         planner.record(receipt);
       }
     } catch (TidemarkException refusal) {

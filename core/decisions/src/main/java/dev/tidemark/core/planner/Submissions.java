@@ -55,6 +55,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
     }
     HistoryRules.requireBuiltInThis(planner.catalog(), state, call);
     call.writes().forEach(write -> requireMatchedInEdition(state, write));
+    planner.heap().admitSources(state, call.writes());
     carryOver.checking(runtime, call);
     List<Waiting> superseded =
         call.external() ? runtime.losses().supersededBy(call.change()) : List.of();

@@ -1,11 +1,13 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.status.Statuses;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.TidemarkException;
@@ -37,6 +39,7 @@ final class TailReads {
   private final PlannerState planner;
   private final Tails tails;
   private final List<Read> waiting = new ArrayList<>();
+  private final Shares places = new Shares(MAX_WAITING);
 
   TailReads(PlannerState planner, Tails tails) {
     this.planner = planner;
@@ -120,7 +123,7 @@ final class TailReads {
       long patienceMs,
       Runnable answer,
       Consumer<TidemarkException> refuse) {
-    if (waiting.size() >= MAX_WAITING || isReady.getAsBoolean()) {
+    if (isReady.getAsBoolean() || !places.tryTake(DraftName.owner(runtime.name()), 1)) {
       answer.run();
     } else {
       waiting.add(new Read(runtime, isReady, planner.now() + patienceMs, answer, refuse));
@@ -130,19 +133,27 @@ final class TailReads {
   void advance() {
     waiting.removeIf(
         read -> {
-          if (read.runtime().replicas().isDropped()) {
-            tails.count(read.runtime(), false);
-            read.refuse()
-                .accept(
-                    new TidemarkException(
-                        ErrorCode.NOT_FOUND, read.runtime().name() + " has been dropped"));
-            return true;
-          }
-          boolean ends = planner.now() >= read.deadline() || read.isReady().getAsBoolean();
+          boolean ends = tryEnd(read);
           if (ends) {
-            read.answer().run();
+            places.release(DraftName.owner(read.runtime().name()), 1);
           }
           return ends;
         });
+  }
+
+  private boolean tryEnd(Read read) {
+    if (read.runtime().replicas().isDropped()) {
+      tails.count(read.runtime(), false);
+      read.refuse()
+          .accept(
+              new TidemarkException(
+                  ErrorCode.NOT_FOUND, read.runtime().name() + " has been dropped"));
+      return true;
+    }
+    boolean ends = planner.now() >= read.deadline() || read.isReady().getAsBoolean();
+    if (ends) {
+      read.answer().run();
+    }
+    return ends;
   }
 }

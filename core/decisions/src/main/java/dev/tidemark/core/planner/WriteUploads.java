@@ -64,7 +64,8 @@ final class WriteUploads {
             write.source(),
             write.matched(),
             write.findsRows(),
-            write.lines());
+            write.lines(),
+            write.unrevised());
   }
 
   void ended(String collection, Call.Write write) {

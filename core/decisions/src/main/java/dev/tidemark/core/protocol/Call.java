@@ -11,6 +11,7 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.NameScope;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.RowLayout;
@@ -275,8 +276,14 @@ public sealed interface Call<R> {
    *
    * @param key the same for all its attempts, and for no other call
    * @param digest of what the caller sent. The same key with another digest is a conflict.
+   * @param scope the {@link NameScope} of the caller's access token, unless that covers all names
    */
-  record Guarded<R>(Call<R> call, String key, long digest, WriteToken token) implements Call<R> {
+  record Guarded<R>(Call<R> call, String key, long digest, WriteToken token, List<String> scope)
+      implements Call<R> {
+    public Guarded(Call<R> call, String key, long digest, WriteToken token) {
+      this(call, key, digest, token, List.of());
+    }
+
     /** For a caller that never uses a key twice. */
     public Guarded(Call<R> call, String key, WriteToken token) {
       this(call, key, 0, token);
@@ -465,6 +472,7 @@ public sealed interface Call<R> {
    * @param matched null unless it is a delete by filter
    * @param findsRows whether its node has seen a row for each of its deletes that has a revision
    * @param lines how many it has, or 0 if its sender does not say. Its seal has each id only once.
+   * @param unrevised whether its worker has seen that none of them has a revision
    */
   record Write(
       String key,
@@ -473,7 +481,8 @@ public sealed interface Call<R> {
       @Nullable SourcePosition source,
       @Nullable Matched matched,
       boolean findsRows,
-      int lines) {
+      int lines,
+      boolean unrevised) {
     public Write(
         String key,
         long digest,
@@ -481,7 +490,7 @@ public sealed interface Call<R> {
         @Nullable SourcePosition source,
         @Nullable Matched matched,
         boolean findsRows) {
-      this(key, digest, token, source, matched, findsRows, 0);
+      this(key, digest, token, source, matched, findsRows, 0, false);
     }
 
     public Write(
@@ -502,8 +511,9 @@ public sealed interface Call<R> {
       this(key, digest, token, null);
     }
 
-    public Write withLines(int count) {
-      return new Write(key, digest, token, source, matched, findsRows, count);
+    /** With what its worker has found in its lines. */
+    public Write withLines(int count, boolean noRevisions) {
+      return new Write(key, digest, token, source, matched, findsRows, count, noRevisions);
     }
 
     public boolean byFilter() {

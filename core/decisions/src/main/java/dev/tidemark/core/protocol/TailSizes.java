@@ -11,6 +11,9 @@ public final class TailSizes {
   /** Lines that may take more say so themselves. */
   public static final int MOST_PER_BYTE = ShardLines.MOST_PER_BYTE;
 
+  /** The most that any analyzer makes of a byte of a line ({@code TailChargesTest}). */
+  public static final int MOST_PER_BYTE_OF_ANY_ANALYZER = 160;
+
   private static final int PARTS_IN_A_BUDGET = 100;
   private static final long LARGEST_PART_BYTES = 512 << 10;
 

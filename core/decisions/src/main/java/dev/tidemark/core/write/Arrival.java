@@ -2,6 +2,7 @@ package dev.tidemark.core.write;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.WriteToken;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectedMs when its connection was accepted
  * @param readMs when the node read its head
  * @param keyIsPrivate whether the node made the key up, so that no other request can bear it
- * @param scoped as in {@link WriteToken}
+ * @param scope as in {@link Call.Guarded}
  */
 public record Arrival(
     long id,
@@ -28,7 +29,7 @@ public record Arrival(
     long readMs,
     Caller caller,
     boolean keyIsPrivate,
-    boolean scoped) {
+    List<String> scope) {
   /** A call whose key others may bear too. */
   public Arrival(
       long id,
@@ -38,7 +39,7 @@ public record Arrival(
       long connectedMs,
       long readMs,
       Caller caller) {
-    this(id, key, digest, token, connectedMs, readMs, caller, false, false);
+    this(id, key, digest, token, connectedMs, readMs, caller, false, List.of());
   }
 
   /** A thread that reads many connections. Those of one thread have equal pollers. */
@@ -78,7 +79,12 @@ public record Arrival(
   /** The same call with a token that can only fetch the answer to an earlier attempt. */
   public Arrival asQuestion() {
     return new Arrival(
-        id, key, digest, WriteToken.NONE, connectedMs, readMs, caller, keyIsPrivate, scoped);
+        id, key, digest, WriteToken.NONE, connectedMs, readMs, caller, keyIsPrivate, scope);
+  }
+
+  /** One attempt of it. */
+  public <R> Call.Guarded<R> guard(Call<R> call, WriteToken borne) {
+    return new Call.Guarded<>(call, key, digest, borne, scope);
   }
 
   /**
@@ -95,6 +101,7 @@ public record Arrival(
       BiConsumer<String, Outcome<Call.Fenced>> fence,
       Consumer<String> stop,
       Outcome<R> outcome) {
+    boolean scoped = !keyIsPrivate && !scope.isEmpty();
     BiConsumer<WriteToken, Outcome<R>> marked =
         scoped ? (borne, reply) -> attempt.accept(borne.asScoped(), reply) : attempt;
     new ForwardedWrite<>(this, known, marked, fence, stop, outcome)

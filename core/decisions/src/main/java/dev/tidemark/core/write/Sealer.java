@@ -114,7 +114,7 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
             io.submit(
                 Call.Submit.of(
                         rules.spec(),
-                        List.of(write.identity().withLines(rows.lines())),
+                        List.of(write.identity().withLines(rows.lines(), rows.isUnrevised())),
                         seal,
                         false)
                     .droppingDeletes(drops),

@@ -21,6 +21,11 @@ public interface Write {
       return 0;
     }
 
+    /** Whether it is known that no line has a revision. */
+    default boolean isUnrevised() {
+      return false;
+    }
+
     /** Whether it deletes a row and then writes it again. */
     default boolean rewritesDeleted() {
       return false;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
@@ -18,10 +20,13 @@ import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -179,6 +184,148 @@ class HeapSharesTest {
       flush(worker, 5_000);
       assertThat(rig.state("shop/slow").draft().overrun()).isEqualTo(bytes > SMALL.tailBytes());
     }
+  }
+
+  @Test
+  void copiesWhoseWorkersAreMerelyBehindShareABoundToo() {
+    var worker = new FakeWorker(rig);
+    long waiting = 0;
+    for (int number = 0; number < 10; number++) {
+      String name = "mine" + number;
+      rig.call(new Call.Create(sleeper(name), 0));
+      steer(new Call.CreateDraft(name, name + "/next", null, true, true));
+      for (int write = 0; write < 8; write++) {
+        append(name, 125_000);
+        flush(worker, 5_000);
+      }
+      CollectionState draft = rig.state(name + "/next");
+      waiting += draft.loggedBytes() - draft.sinceFork().orElseThrow().loggedBytes();
+    }
+
+    assertThat(waiting).isBetween(2 * SMALL.tailBytes(), 4 * SMALL.tailBytes());
+    rig.call(new Call.Create(sleeper("shop"), 0));
+    steer(new Call.CreateDraft("shop", "shop/slow", null, true, true));
+    append("shop", 1_000);
+    flush(worker, 5_000);
+    assertThat(rig.state("shop/slow").draft().overrun()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 8})
+  void aTailAndItsDraftsCopiesTakeHalfOfTheTailsRoom(int drafts) {
+    rig.create("mine", 1, 1);
+    IntStream.range(0, drafts).forEach(number -> draft("mine", "d" + number));
+
+    countUntil(ErrorCode.BACKLOG, 200, _ -> append("mine", 5_000));
+
+    assertThat(rig.log.tailBytesWithCopies())
+        .isBetween(SMALL.tailBytes() / 3, SMALL.tailBytes() / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTenantLeavesRoomForOthersCollectionsAndDefinitions(boolean definitions) {
+    rig.checks = false;
+    BiConsumer<String, Integer> create =
+        (tenant, number) -> {
+          CollectionSpec spec = sleeper(tenant + number);
+          var call =
+              new Call.Create(
+                  definitions
+                      ? spec.withSettings(Map.of("w", spec.name() + "-".repeat(3_000)))
+                      : spec,
+                  0);
+          rig.call(
+              new Call.Guarded<>(
+                  call, "call" + ++calls, 0, rig.log.token(), List.of(tenant + "*")));
+        };
+
+    int taken = countUntil(ErrorCode.NO_ROOM, 2_000, number -> create.accept("mine", number));
+
+    IntStream.range(0, 10).forEach(number -> create.accept("shop", number));
+    assertThat(taken).isGreaterThan(definitions ? 250 : (int) SMALL.collections() * 9 / 10);
+    IntStream.range(0, 200).forEach(number -> rig.call(new Call.Drop("mine" + number)));
+    create.accept("mine", 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sourcesStopAtTheirRoomAndLeaveEachCollectionAFew(boolean sealed) {
+    rig.checks = false;
+    int taken =
+        countUntil(
+            ErrorCode.NO_ROOM,
+            4_000,
+            number -> {
+              String name = "mine" + number / 200;
+              rig.call(new Call.Create(sleeper(name), 0));
+              writeFrom(name, "source" + number, sealed);
+            });
+
+    assertThat(taken).isGreaterThan(1_000);
+    writeFrom("mine0", "source0", sealed);
+    rig.create("shop", 1, 1);
+    IntStream.range(0, 8).forEach(number -> writeFrom("shop", "source" + number, sealed));
+  }
+
+  private void writeFrom(String name, String source, boolean sealed) {
+    var position = new SourcePosition(source, ++calls, null);
+    var write = new Call.Write("write" + calls, 0, rig.log.token(), position);
+    CollectionSpec spec = rig.state(name).spec();
+    rig.call(
+        sealed
+            ? Call.Submit.of(spec, List.of(write), rig.seal(name, 10), false)
+            : Call.Append.of(spec, write, List.of(new ShardLines(0, new byte[1], 1, 0, 0, 0))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsShareTheRoomForReceiptsWithTheNamesThatTheyLeave(boolean newNames) {
+    var nearlyFull = new Catalog();
+    List<CatalogRecord> receipts =
+        new Random(1)
+            .longs(SMALL.receipts() - 1_000)
+            .<CatalogRecord>mapToObj(key -> new CatalogRecord.Called(key, List.of(), 0, 0))
+            .toList();
+    nearlyFull.apply(new RecordBatch(nearlyFull.position(), RecordBatch.ANY_TERM, receipts));
+    rig = start(nearlyFull, SMALL);
+    rig.checks = false;
+    rig.create("mine", 1, 1);
+    rig.create("shop", 1, 1);
+
+    countUntil(
+        ErrorCode.BACKLOG,
+        newNames ? 300 : 10_000,
+        number -> {
+          if (newNames) {
+            draft("mine", "d" + number);
+            steer(new Call.Drop("mine/d" + number));
+          } else {
+            steer(new Call.SetCopies("mine", 1));
+          }
+        });
+
+    append("mine", 100);
+    steer(new Call.SetCopies("shop", 1));
+    steer(new Call.Drop("mine"));
+  }
+
+  @Test
+  void listingsThatWaitForOneTailLeavePlacesForAnother() {
+    rig.checks = false;
+    rig.create("mine", 1, 1);
+    rig.create("shop", 1, 1);
+    append("mine", 100);
+    append("shop", 100);
+    var refusals = new ArrayList<TidemarkException>();
+
+    for (int number = 0; number < 5_000; number++) {
+      rig.offer(new Call.GetVersion("mine", Call.GetVersion.SAVED), _ -> {}, _ -> {});
+    }
+    rig.offer(new Call.GetVersion("shop", Call.GetVersion.SAVED), _ -> {}, refusals::add);
+    rig.settle();
+
+    assertThat(refusals).isEmpty();
   }
 
   @ParameterizedTest

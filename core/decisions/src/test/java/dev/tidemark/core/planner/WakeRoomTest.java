@@ -4,6 +4,8 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
@@ -20,6 +22,7 @@ import dev.tidemark.model.status.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -99,6 +102,42 @@ class WakeRoomTest {
     fill(() -> delete("sleeper", true, true));
 
     assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aFullSleeperTakesAllDeletesThatHaveConditionsAndNoRevisions() {
+    rig.addNodes(1, 100 * MB);
+    sleeper(1, 90);
+
+    for (int batch = 0; batch < 40; batch++) {
+      delete("sleeper", true, write(false).withLines(10, true));
+    }
+
+    assertThat(rig.state("sleeper").counters().change()).isEqualTo(130);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sleeper", "feed"})
+  void aSleeperThatAnEarlierReleaseFilledWakesWhateverTheSynonymsTake(String withSynonyms) {
+    rig.addNodes(1, MB);
+    rig.create("feed", 1, 1);
+    rig.call(new Call.Create(onDemand(1, 1), 0));
+    fill(() -> rig.write("sleeper", 10_000));
+    List<List<String>> groups =
+        IntStream.range(0, 3_000).mapToObj(at -> List.of("word" + at, "w" + at)).toList();
+    var unweighed =
+        new CatalogRecord.Redefined(
+            withSynonyms, rig.state(withSynonyms).spec().withSynonyms(groups));
+    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(unweighed)));
+    int files = rig.files;
+    rig = new Rig(rig.log);
+    rig.files = files;
+    rig.addNodes(1, MB);
+    rig.pass(10_000);
+
+    fill(() -> rig.write("feed", 10_000));
+    assertThat(wakes("sleeper")).isTrue();
+    assertThatThrownBy(() -> rig.write("sleeper", 10_000)).hasMessageContaining("could not wake");
   }
 
   @Test
@@ -271,10 +310,14 @@ class WakeRoomTest {
   }
 
   private void delete(String name, boolean revised, boolean findsRows) {
+    delete(name, revised, write(findsRows));
+  }
+
+  private void delete(String name, boolean edits, Call.Write write) {
     StoredObject ids = rig.content(name, ShardSet.of(0), 10, MB / 4).rows();
-    var deletes = new Content(ShardSet.of(0), 10, 10, ids, List.of(), revised ? 10 : 0);
+    var deletes = new Content(ShardSet.of(0), 10, 10, ids, List.of(), edits ? 10 : 0);
     var seal = new Change.Seal(List.of(deletes));
-    rig.call(Call.Submit.of(rig.state(name).spec(), List.of(write(findsRows)), seal, false));
+    rig.call(Call.Submit.of(rig.state(name).spec(), List.of(write), seal, false));
   }
 
   private static void fill(Runnable write) {

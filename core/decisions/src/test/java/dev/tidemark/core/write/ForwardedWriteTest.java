@@ -149,7 +149,7 @@ class ForwardedWriteTest implements Arrival.Caller, DelayedTokenSource.Clock {
     var script = new ArrayDeque<>(List.of(answers));
     var events = new ArrayList<String>();
     new ForwardedWrite<String>(
-            new Arrival(1, "k", 0, own, 0, nowMs, this, keyIsPrivate, false),
+            new Arrival(1, "k", 0, own, 0, nowMs, this, keyIsPrivate, List.of()),
             known,
             (token, ended) -> {
               events.add("send " + token);

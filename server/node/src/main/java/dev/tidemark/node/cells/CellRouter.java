@@ -250,10 +250,7 @@ public final class CellRouter implements HttpService {
     return link.cells() == null || home.cell().equals(ownName())
         ? local.change(call, arrival).thenApply(reply -> labelled(call, reply, ownName()))
         : others.send(
-            home,
-            Call.collectionOf(call),
-            arrival,
-            token -> ask(home, new Call.Guarded<>(call, arrival.key(), arrival.digest(), token)));
+            home, Call.collectionOf(call), arrival, token -> ask(home, arrival.guard(call, token)));
   }
 
   @Override

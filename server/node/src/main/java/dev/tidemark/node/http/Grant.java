@@ -2,6 +2,7 @@ package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.NameScope;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +42,7 @@ public record Grant(
   }
 
   boolean covers(String collection) {
-    for (String scope : collections) {
-      if (scope.endsWith("*")
-          ? collection.regionMatches(0, scope, 0, scope.length() - 1)
-          : scope.equals(collection)) {
-        return true;
-      }
-    }
-    return false;
+    return NameScope.covers(collections, collection);
   }
 
   void check(Access access, @Nullable String collection) {

@@ -120,7 +120,7 @@ record Request(
         origin.readMs(),
         origin.caller(),
         keyIsPrivate,
-        !keyIsPrivate && !grant.coversAll());
+        grant.coversAll() ? List.of() : grant.collections());
   }
 
   @Nullable String idempotencyKey() {

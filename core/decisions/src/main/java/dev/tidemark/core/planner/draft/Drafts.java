@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.draft;
 
+import dev.tidemark.core.catalog.CallCharge;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
@@ -207,6 +208,7 @@ public final class Drafts {
     CollectionRuntime collection = runtimes.get(call.collection());
     if (!CallRules.isRepeat(planner.catalog(), guarded)) {
       CatalogRecord.Called receipt = CallRules.receipt(planner.catalog(), guarded);
+      CallCharge charge = CallCharge.admit(planner.catalog(), guarded, receipt);
       switch (call) {
         case Call.CreateDraft create -> create(collection, create);
         case Call.SetCheckpoint set -> checkpoints.set(collection, set.name(), set.kept());
@@ -219,6 +221,7 @@ public final class Drafts {
           planner.record(CallRules.body(planner.catalog(), guarded));
         }
       }
+      charge.book();
       planner.record(receipt);
     }
     return switch (call) {

@@ -124,10 +124,10 @@ public final class SinceForkFeed {
     long more = TailEntries.of(unnoted).heapBytes();
     long began = start.hasCut() ? start.pieces().getLast().content().loggedBytes() : 0;
     Conversions conversions = draft.jobs().conversions();
-    boolean pilesUp = draftOf(draft).follows() && conversions.oldest().isPresent();
+    boolean blocked = conversions.oldest().isPresent() && conversions.failsForGood();
     return began + sinceFork.loggedBytes() + more <= MAX_LINES_BYTES
-        && (!pilesUp
-            || planner.heap().hasRoomToFollow(draft.state(), more, conversions.failsForGood()));
+        && (!draftOf(draft).follows()
+            || planner.heap().hasRoomToFollow(draft.state(), more, blocked));
   }
 
   boolean lags(CollectionRuntime draft) {

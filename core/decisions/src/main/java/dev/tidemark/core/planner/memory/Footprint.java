@@ -13,6 +13,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ColumnPatches;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Definition;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.LargeRows;
@@ -377,7 +378,30 @@ public final class Footprint {
     List<Content> patches = waitingPatches();
     return patchRoom(patches, placed, wanted)
         - patchRoom(patches, placed)
-        + TAIL_REBUILT * tail.of(placed);
+        + tailRebuilt(wanted, placed)
+        - tailRebuilt(collection.state().spec().indexes(), placed);
+  }
+
+  /**
+   * The room to build the tail by these settings, unless it is served by them. What it takes now
+   * says nothing of another analyzer, which may cut one long word into a term for each letter
+   * ({@code RoomCheckTest}).
+   */
+  private long tailRebuilt(Map<String, IndexSettings> wanted, ShardSet placed) {
+    Definition served = collection.state().current().definition();
+    if (served == null || served.indexes().equals(wanted)) {
+      return 0;
+    }
+    boolean rebuilds = false;
+    boolean analyses = false;
+    for (Map.Entry<String, IndexSettings> each : served.indexes().entrySet()) {
+      boolean changes = !each.getValue().equals(wanted.get(each.getKey()));
+      rebuilds |= changes;
+      analyses |= changes && each.getValue() instanceof IndexSettings.Text;
+    }
+    return Math.max(
+        rebuilds ? TAIL_REBUILT * tail.of(placed) : 0,
+        analyses ? TailSizes.MOST_PER_BYTE_OF_ANY_ANALYZER * tail.lineBytes(placed) : 0);
   }
 
   /** What a merge of waiting seals adds, with the rows that nodes must build from its output. */
@@ -476,11 +500,17 @@ public final class Footprint {
     return PATCHED_COPIES * (rows + patches.addedBytes()) + layers;
   }
 
-  /** The room to keep for all of a copy's patches, beside the bytes that it has built of them. */
+  /**
+   * The room to keep for all of a copy's patches, beside the bytes that it has built of them, and
+   * for a tail that it has yet to build by new settings.
+   */
   long patchRoom(long built, ShardSet placed) {
     long toBuild =
         collection.isWaking() ? Math.max(0, storedPatchRoom(placed) - PATCHED_COPIES * built) : 0;
-    return (PATCHED_COPIES - 1) * built + toBuild + patchRoom(waitingPatches(), placed);
+    return (PATCHED_COPIES - 1) * built
+        + toBuild
+        + patchRoom(waitingPatches(), placed)
+        + tailRebuilt(collection.state().spec().indexes(), placed);
   }
 
   /** The room for the patches among current's segments, on a node that has built none of them. */

@@ -19,8 +19,8 @@ public enum Intake {
   DELETES;
 
   /**
-   * The lines of a delete by filter are edits too, but have no revisions. A delete that finds its
-   * row leaves its revision in that row's place.
+   * Deletes with a condition or by filter are edits too, but leave nothing unless they have
+   * revisions. A delete that finds its row leaves its revision in that row's place.
    */
   public static Intake of(List<Content> contents, List<Call.Write> writes) {
     if (!contents.stream().allMatch(Intake::hasOnlyDeletes)) {
@@ -42,12 +42,16 @@ public enum Intake {
   }
 
   private static Intake ofDeletes(boolean edits, List<Call.Write> writes) {
-    if (!edits || (!writes.isEmpty() && writes.stream().allMatch(Call.Write::byFilter))) {
+    if (!edits || (!writes.isEmpty() && writes.stream().allMatch(Intake::hasNoRevision))) {
       return DELETES;
     }
-    return !writes.isEmpty() && writes.stream().allMatch(it -> it.byFilter() || it.findsRows())
+    return !writes.isEmpty() && writes.stream().allMatch(it -> hasNoRevision(it) || it.findsRows())
         ? REVISED_DELETES
         : TOMBSTONES;
+  }
+
+  private static boolean hasNoRevision(Call.Write write) {
+    return write.byFilter() || write.unrevised();
   }
 
   /** Whether it may add to its collection for good, and so counts against a quota. */

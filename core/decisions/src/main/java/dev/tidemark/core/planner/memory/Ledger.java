@@ -82,6 +82,9 @@ public final class Ledger {
   /** What nothing may be kept in, so that any sleeper can wake. See {@link WakeRoom}. */
   private long wakeRoom;
 
+  /** The part of that room which synonyms are in, and which sleepers may wake in all the same. */
+  private long overlooked;
+
   /** Whether more is saved than the node can hold, from then until all of it may stay. */
   private boolean inDebt;
 
@@ -224,6 +227,11 @@ public final class Ledger {
 
   /** What on-demand copies may take, with nothing else that is optional beside them. */
   public long roomToWake(long newSegment) {
+    return roomToPromise(newSegment) + overlooked;
+  }
+
+  /** The part of that which an on-demand collection may grow into. */
+  long roomToPromise(long newSegment) {
     return room(Line.ROWS, newSegment) + wakeRoom;
   }
 
@@ -248,8 +256,21 @@ public final class Ledger {
     return wakeRoom;
   }
 
-  void wakeRoom(long bytes) {
-    wakeRoom = bytes;
+  void releaseWakeRoom() {
+    wakeRoom = 0;
+    overlooked = 0;
+  }
+
+  /**
+   * Synonyms are on the heap, so they stop what would be added and nothing that is saved. A sleeper
+   * that was filled before they were charged could otherwise never wake ({@code WakeRoomTest}).
+   *
+   * @param ownSynonyms the part of {@code bytes} that is a sleeper's own list
+   */
+  void keepWakeRoom(long bytes, long ownSynonyms) {
+    wakeRoom = Math.max(wakeRoom, bytes);
+    overlooked =
+        Math.max(overlooked, Math.clamp(-room(Line.ROWS, 0), 0, synonyms.bytes() + ownSynonyms));
   }
 
   /** The least that a draft or a copy for heat lacks here for good, or 0. */

@@ -122,6 +122,13 @@ public final class TailCharge {
     return Math.min(part, of(replica.activeShards()));
   }
 
+  /** The length of its lines. */
+  long lineBytes(ShardSet shards) {
+    return of(shards) == 0
+        ? 0
+        : totals(0, counted.entries().getLast().change(), shards).lineBytes();
+  }
+
   /** The most that one more entry adds for some shards. */
   long added(TailEntry entry, ShardSet shards) {
     long more = most(Totals.NONE.plus(entry, shards));

@@ -214,7 +214,7 @@ public final class WakeRoom {
     if (leftToWriters()
             .noneMatch(left -> planBy(need -> reserve(need, nodesFor(need.spec()), 0, left)))
         && !planBy(this::reserveWhatThereIs)) {
-      before.forEach(this::raise);
+      before.forEach((node, bytes) -> raise(node, bytes, 0));
     }
   }
 
@@ -236,7 +236,7 @@ public final class WakeRoom {
 
   /** Says whether every collection has its room. */
   private boolean planBy(Predicate<Need> reserve) {
-    keeping.forEach(node -> node.wakeRoom(0));
+    keeping.forEach(Ledger::releaseWakeRoom);
     keeping.clear();
     misfits.clear();
     int afterMisfit = 0;
@@ -326,15 +326,17 @@ public final class WakeRoom {
   }
 
   private boolean reserveTightly(Need need, List<Ledger> nodes, int fewer, int steps) {
+    long own = HeldSynonyms.weigh(need.spec().synonyms());
     return reserve(need, nodes, fewer, _ -> 0)
-        || reserve(need, nodes, fewer, node -> -steps * node.step());
+        || reserve(
+            need, nodes, fewer, node -> -steps * node.step() - node.synonyms().bytes() - own);
   }
 
   /** Keeps room for all but {@code fewer} copies, as if each node held so much more for writers. */
   private boolean reserve(
       Need need, List<Ledger> among, int fewer, ToLongFunction<Ledger> toWriters) {
     List<Ledger> nodes =
-        among.stream().sorted(Comparator.comparingLong(node -> -node.roomToWake(0))).toList();
+        among.stream().sorted(Comparator.comparingLong(node -> -node.roomToPromise(0))).toList();
     List<Copy> copies =
         need.promise(
             Math.max(0, need.copiesOn(nodes) - fewer),
@@ -342,18 +344,21 @@ public final class WakeRoom {
             node -> room(node, need) - toWriters.applyAsLong(node));
     for (Copy copy : copies) {
       Ledger node = ledgers.apply(planner.node(copy.node()));
-      raise(node, need.of(copy.shards()) + node.roomToWake(0) - room(node, need));
+      raise(
+          node,
+          need.of(copy.shards()) + node.roomToPromise(0) - room(node, need),
+          HeldSynonyms.weigh(need.spec().synonyms()));
     }
     return !copies.isEmpty();
   }
 
-  private void raise(Ledger node, long bytes) {
-    node.wakeRoom(Math.max(node.wakeRoom(), bytes));
+  private void raise(Ledger node, long bytes, long ownSynonyms) {
+    node.keepWakeRoom(bytes, ownSynonyms);
     keeping.add(node);
   }
 
   private static long room(Ledger node, Need need) {
-    return node.roomToWake(need.largestSegment()) - node.step();
+    return node.roomToPromise(need.largestSegment()) - node.step();
   }
 
   /** The nodes that are expected to stay, or all that could serve it if none is. */
