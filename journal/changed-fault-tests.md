@@ -889,3 +889,7 @@ Models that had not written these changes read them, and ran no earlier form.
 | `EpochsTest` | As strict about ignored writes, but it accepts 410 where the key was to be new. |
 | `TotalLinesTest`, `ExportsTest` | Stricter about wrong data, and **looser about refusals**: five valid tables no longer import unaided. |
 | `RegistrarTest`'s groups have no planner, and so had no feature level. They now have level 2, as a new cluster does ([MOVE-11](bugs/MOVE-11.md)). | Not yet checked. No assertion changed. |
+
+## A refusal that a move now cures
+
+`SmallerBudgetsTest.nodesThatTheSplitsLeaveFullAreBlockedUntilRowsAreDeleted` wrote until its first refusal, and required the status `blocked` 10 s later. Since [MEM-7](bugs/MEM-7.md#nodes-that-were-filled-unevenly), a shard moves in that time and the write fits. The test now writes until one write is refused twice, 10 s apart. Its checks are the same. Nobody else has read that change.

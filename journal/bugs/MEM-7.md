@@ -23,4 +23,25 @@ Those batches need 7% of a node, as the model cuts them by shard. Halved as by t
 
 **The last five batches.** `evenWithSealsThatAreCutByShard` is the original workload of 90 batches. It has passed since small objects are [charged less](../tails-on-full-nodes.md#merging-flushes), which moves the point of refusal and does not remove it. Before that, a batch of 400 KB was refused for a minute with the cluster 88% full, because one node lacks 324 KB. That refusal cannot be called right: all 90 batches' rows are 75% of the memory, and even as it is cut, this batch would take the cluster only to about 94%. The built-in engine does not cut seals so, but a pipeline may. Counting the writers' headroom as room for a refused batch was tried, so that shards move for it sooner. One of the last five was still refused, at 89%.
 
-**What is still open.** The 91st batch of that workload is now refused for a minute, with the cluster 91% full. With halved seals it is the 92nd, also at 91%, because one node lacks 146 bytes. Such a batch takes about 2.4% of a node, so it should fit on nodes that are filled evenly. `MemoryTest.manyShardsOnSmallBudgetsFillThemEvenly` is expected to fail there. Any change of a charge moves the point of refusal, so a pass of that test alone does not close this bug.
+## Nodes that were filled unevenly
+
+**How it showed.** The 91st batch of that workload was still refused for a minute, with the nodes at 88%, 94% and 91%.
+
+**Cause.** A move takes every segment that has any of its shards, and frees only those that have no others. The least move that freed anything on the full node needed over 8% of the emptiest, although a shard was 1%. Compaction cuts segments where copies end, but only after a move.
+
+**Fix.** If no move relieves a node that overflows, placement asks which would if shards had their own segments (`Mover.part`). Compaction then cuts the segments at those shards as if they had moved already, and the move follows. [Packing](MEM-26.md) makes more room too.
+
+| three nodes of 16 MB in the simulator | rows | nodes when a batch was refused for a minute |
+| --- | --- | --- |
+| 256 shards, before | 18,200 | 88.0 to 94.0% |
+| with packing alone | 19,000 | 90.9 to 94.8% |
+| with both | 19,200 | 92.3 to 94.6% |
+| 128 shards, before | 18,300 | 90.8 to 94.9% |
+| with packing alone | 18,600 | 86.8 to 95.4% |
+| with both | 19,350 | 92.6 to 94.7% |
+
+A node's line is at 96%, a batch takes about 1% to 2% of it, and the shard that would have to move another 1% to 2%. So little is left to gain. On real processes with 256 shards, 367849ef took 21,400 rows and this code 21,800, with the nodes at 93.8 to 95.2%. Each is one run.
+
+**Cost.** The full node rewrites the segments at one end of its shards, and needs room for one more segment's overhead to do so.
+
+**Tests.** `PackingTest.shardsAreCutOffTheirSegmentsSoThatTheyCanMove` is the case of 128 shards. `MemoryTest.manyShardsOnSmallBudgetsFillThemEvenly` was expected to fail, and passes. One case of `SmallerBudgetsTest` [was changed](../changed-fault-tests.md#a-refusal-that-a-move-now-cures).

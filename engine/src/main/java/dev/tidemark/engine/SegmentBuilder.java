@@ -187,6 +187,24 @@ public final class SegmentBuilder {
     cutter.finish();
   }
 
+  /**
+   * The same for segments of rows, but with as few outputs as the rules allow however many shards
+   * those then span. All but the last are full.
+   */
+  public void pack(
+      List<Piece> inputs, @Nullable List<Piece> context, ObjectSource source, Outputs outputs)
+      throws IOException {
+    var merge = new RowMerge(engine, rules, source);
+    var cutter =
+        new PatchSegments.Cutter(
+            new SegmentCutter(rows -> writer.build(rows, false, merge), rules, 0, outputs)
+                .packing(),
+            new SegmentCutter(rows -> writer.build(rows, true, merge), rules, 0, outputs).packing(),
+            new RowParser(spec));
+    merge.survivors(inputs, context, cutter);
+    cutter.finish();
+  }
+
   /** As {@link #fold(List, ObjectSource, Outputs)}, with all outputs on the heap. */
   public List<BuiltSegment> fold(List<Segment> inputs, ObjectSource source) throws IOException {
     var built = new ArrayList<BuiltSegment>();

@@ -39,6 +39,9 @@ public final class SegmentCutter implements RowMerge.Sink {
 
   private boolean maySpan = true;
 
+  /** Whether a segment ends with its shard. */
+  private boolean byShard = true;
+
   public SegmentCutter(
       Function<List<SealedRow>, BuiltSegment> builder,
       BuildRules rules,
@@ -50,6 +53,13 @@ public final class SegmentCutter implements RowMerge.Sink {
     this.spanningLimit = spanningLimit;
     allowance = limit;
     rows = new RowBuffer(rules.spec());
+  }
+
+  /** Has each segment filled before the next begins, whatever the shards of its rows. */
+  public SegmentCutter packing() {
+    maySpan = false;
+    byShard = false;
+    return this;
   }
 
   /** Has no segment built from more than so many estimated bytes. */
@@ -72,7 +82,7 @@ public final class SegmentCutter implements RowMerge.Sink {
     held += bytes;
     maySpan &= held <= spanningLimit;
     int before = rows.size();
-    while (!maySpan && rows.size() > 1 && (spansShards() || held > allowance)) {
+    while (!maySpan && rows.size() > 1 && ((byShard && spansShards()) || held > allowance)) {
       cutOne();
     }
     if (rows.size() < before) {
@@ -114,7 +124,7 @@ public final class SegmentCutter implements RowMerge.Sink {
     int count = 1;
     long bytes = sizes[0];
     while (count < rows.size()
-        && rows.get(count).shard() == rows.getFirst().shard()
+        && (!byShard || rows.get(count).shard() == rows.getFirst().shard())
         && bytes + sizes[count] <= allowance) {
       bytes += sizes[count++];
     }

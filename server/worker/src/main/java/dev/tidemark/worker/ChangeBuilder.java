@@ -42,7 +42,6 @@ import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Builds each kind of change and uploads its objects, for workers and for users' pipelines. */
 final class ChangeBuilder implements AutoCloseable {
@@ -108,23 +107,23 @@ final class ChangeBuilder implements AutoCloseable {
     return new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built, named));
   }
 
-  Change.Compact compact(
-      BuildRules rules,
-      List<Piece> inputs,
-      @Nullable List<Piece> context,
-      List<ShardSet> parts,
-      boolean gather,
-      BuildMemory.Turn turn)
-      throws IOException {
+  Change.Compact compact(Job.Compact job, BuildMemory.Turn turn) throws IOException {
+    BuildRules rules = job.rules();
+    List<Piece> inputs = job.inputs();
     Rewrite rewrite =
         (source, scratch, outputs) -> {
           source.prefetch(largeAmong(inputs));
-          for (ShardSet part : parts) {
+          for (ShardSet part : job.parts()) {
             List<Piece> its = Piece.cutTo(part, inputs);
-            if (!its.isEmpty()) {
-              new SegmentBuilder(engine.atLevel(level.getAsInt()), rules, scratch)
-                  .compact(
-                      its, context == null ? null : Piece.cutTo(part, context), source, outputs);
+            if (its.isEmpty()) {
+              continue;
+            }
+            List<Piece> context = job.context() == null ? null : Piece.cutTo(part, job.context());
+            var builder = new SegmentBuilder(engine.atLevel(level.getAsInt()), rules, scratch);
+            if (job.packs()) {
+              builder.pack(its, context, source, outputs);
+            } else {
+              builder.compact(its, context, source, outputs);
             }
           }
         };
@@ -137,7 +136,7 @@ final class ChangeBuilder implements AutoCloseable {
     return new Change.Compact(
         inputs.stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
         built,
-        gather);
+        job.gather());
   }
 
   /** What a compaction will read of large inputs, so that it need not wait for it in its turn. */

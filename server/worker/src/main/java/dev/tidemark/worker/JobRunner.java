@@ -49,17 +49,7 @@ final class JobRunner {
   @Nullable String run(ToPeer.Work work) throws IOException {
     switch (work.job()) {
       case Job.Compact compact ->
-          build(
-              work,
-              compact.rules(),
-              turn ->
-                  builder.compact(
-                      compact.rules(),
-                      compact.inputs(),
-                      compact.context(),
-                      compact.parts(),
-                      compact.gather(),
-                      turn));
+          build(work, compact.rules(), turn -> builder.compact(compact, turn));
       case Job.Fold fold -> build(work, fold.rules(), turn -> builder.fold(fold, turn));
       case Job.Flush flush -> build(work, flush.rules(), _ -> builder.flush(flush));
       case Job.Rebuild rebuild ->

@@ -4,6 +4,7 @@ import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.core.catalog.CallRules;
+import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
@@ -82,7 +83,8 @@ public final class SegmentPipeline implements AutoCloseable {
     return request(
         now,
         builder.compact(
-            now, inputs, null, List.of(now.spec().allShards()), false, BuildMemory.alone()));
+            new Job.Compact(now, inputs, null, List.of(now.spec().allShards()), false, false),
+            BuildMemory.alone()));
   }
 
   /** Rebuilds one index of a segment of the current version, with the collection's settings. */

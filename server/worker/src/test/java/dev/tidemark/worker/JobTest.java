@@ -100,6 +100,25 @@ class JobTest extends WorkerFixture {
   }
 
   @Test
+  void aJobThatPacksFillsEachOutputAcrossShards() throws Exception {
+    for (int from = 0; from < 9_000; from += 3_000) {
+      seal(rows(from, from + 3_000));
+    }
+    List<Piece> inputs = coordinator.pieces();
+    long limit = inputs.stream().mapToLong(it -> it.content().charge()).sum() * 5 / 8;
+    BuildRules rules = coordinator.rules.withMaxSegmentBytes(limit);
+    List<ShardSet> all = List.of(rules.spec().allShards());
+
+    var packed = (Change.Compact) run(new Job.Compact(rules, inputs, null, all, false, true, true));
+
+    assertThat(packed.outputs()).hasSize(2);
+    assertThat(packed.outputs().getFirst().charge()).isBetween(limit * 9 / 10, limit);
+    assertThat(packed.outputs().getFirst().shards().size()).isGreaterThan(1);
+    assertThat(packed.outputs().stream().mapToInt(Content::rowCount).sum()).isEqualTo(9_000);
+    assertSavedObjectsAreReadable();
+  }
+
+  @Test
   void aLargeOutputHasAFileForEachObject() throws Exception {
     coordinator.rules = new BuildRules(coordinator.rules.spec(), 1, 64 << 20, 64 << 20);
     for (int from = 0; from < 200_000; from += 50_000) {

@@ -182,7 +182,9 @@ class PartsOfObjectsTest {
   private Content compact(List<Piece> inputs, List<Piece> context) throws IOException {
     Change.Compact change =
         builder.compact(
-            RULES, inputs, context, List.of(RULES.spec().allShards()), false, BuildMemory.alone());
+            new Job.Compact(
+                RULES, inputs, context, List.of(RULES.spec().allShards()), false, false),
+            BuildMemory.alone());
     assertThat(change.outputs()).hasSize(1);
     return change.outputs().getFirst();
   }

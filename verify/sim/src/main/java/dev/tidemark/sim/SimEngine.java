@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -285,7 +286,11 @@ final class SimEngine {
     for (ShardSet part : job.parts()) {
       List<Row> its = kept.stream().filter(row -> part.contains(row.shard(shards))).toList();
       outputs.addAll(
-          part.size() > 1 && !its.isEmpty() ? List.of(upload.segment(its)) : upload.split(its));
+          job.packs()
+              ? upload.pack(its)
+              : part.size() > 1 && !its.isEmpty()
+                  ? List.of(upload.segment(its))
+                  : upload.split(its));
     }
     return new Change.Compact(
         job.inputs().stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
@@ -363,6 +368,32 @@ final class SimEngine {
       return segments;
     }
 
+    /** Full segments in the order of the shards, and one with what is left. */
+    List<Content> pack(List<Row> rows) {
+      List<Row> sorted =
+          rows.stream().sorted(Comparator.comparingInt(row -> row.shard(spec.shards()))).toList();
+      var segments = new ArrayList<Content>();
+      for (int from = 0, to; from < sorted.size(); from = to) {
+        to = from + 1;
+        while (to < sorted.size()
+            && (sorted.get(to).isStepOfOneRowWith(sorted.get(to - 1))
+                || charge(sorted.subList(from, to + 1)) <= rules.maxSegmentBytes())) {
+          to++;
+        }
+        segments.add(segment(sorted.subList(from, to)));
+      }
+      return segments;
+    }
+
+    private long charge(List<Row> rows) {
+      long length = bytes(rows) * 3 / 5;
+      return LongStream.concat(
+              LongStream.of(length),
+              spec.indexes().keySet().stream().mapToLong(field -> indexLength(length, field)))
+          .map(each -> new StoredObject(file, 0, each, 0).charge())
+          .sum();
+    }
+
     Content segment(List<Row> rows) {
       ShardSet shards = ShardSet.EMPTY;
       int count = 0;
@@ -386,16 +417,17 @@ final class SimEngine {
           shards, count, deletes, object, indexes, edits, none, List.of(), patchBytes, null);
     }
 
-    Index index(StoredObject rows, String field) {
-      long length = rows.length() * 2 / 3 / spec.indexes().size();
+    private long indexLength(long ofRows, String field) {
+      long length = ofRows * 2 / 3 / spec.indexes().size();
       if (sizesVary) {
         boolean larger = new IndexSettings.Text("english").equals(spec.indexes().get(field));
         length += Math.min(length / 2, 4 << 10) + (larger ? length / 20 : 0);
       }
-      if (BULKY.equals(spec.indexes().get(field))) {
-        length *= 3;
-      }
-      StoredObject object = object(length);
+      return BULKY.equals(spec.indexes().get(field)) ? 3 * length : length;
+    }
+
+    Index index(StoredObject rows, String field) {
+      StoredObject object = object(indexLength(rows.length(), field));
       indexed.put(object, rows);
       return new Index(field, Objects.requireNonNull(spec.indexes().get(field)), object);
     }

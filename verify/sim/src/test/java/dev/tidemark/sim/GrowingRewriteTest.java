@@ -3,7 +3,6 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
@@ -88,9 +87,8 @@ class GrowingRewriteTest extends Script {
     assertThat(holderOf(0).memory().bytes()).isLessThan(2 * MB);
   }
 
-  /** The same rows, in an order of events that any change to the simulator's draws may end. */
+  /** The same rows, in an order of events that once left no two segments that fit into one. */
   @Test
-  @KnownBug(id = "MEM-26", fails = "LOCKED_OUT: shop refused", race = true)
   void thoseRowsFitHoweverTheirSegmentsAreCut() {
     sim.sendsHints = true;
     cluster(2, 16 * MB);

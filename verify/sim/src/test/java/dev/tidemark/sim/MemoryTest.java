@@ -532,10 +532,9 @@ class MemoryTest extends Script {
     collection(SHOP, 256, 1, 0);
   }
 
-  /** A batch takes 2.4% of a node, so these would fit if the nodes were filled evenly. */
+  /** A batch takes 2.4% of a node, so these fit if the nodes are filled evenly. */
   @Test
   @Tag("slow")
-  @KnownBug(id = "MEM-7", fails = "the last three batches.*LOCKED_OUT: shop refused", race = true)
   void manyShardsOnSmallBudgetsFillThemEvenly() {
     spreadOverManyShards(true);
     saveBatches(0, 90);

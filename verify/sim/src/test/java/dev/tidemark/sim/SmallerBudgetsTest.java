@@ -114,12 +114,14 @@ class SmallerBudgetsTest extends Script {
     run(60 * SECOND);
 
     int id = rows;
-    Client.Write write;
-    do {
-      write = write("a", IntStream.of(id++), ROW_BYTES);
+    // A first refusal may start a move that makes the write's room.
+    for (int refusals = 0; refusals < 2; ) {
+      Client.Write write = write("a", IntStream.of(id), ROW_BYTES);
       until(SECOND, "an answer", write::ended);
       run(10 * SECOND);
-    } while (write.refusal == null);
+      refusals = write.refusal == null ? 0 : refusals + 1;
+      id += write.refusal == null ? 1 : 0;
+    }
     assertThat(status("a").blocked().cause()).isEqualTo(Wait.Cause.MEMORY);
 
     for (String name : names) {

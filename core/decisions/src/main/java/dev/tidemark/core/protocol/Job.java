@@ -37,6 +37,8 @@ public sealed interface Job {
    * @param parts cover the inputs' shards, and each gets outputs of its own: one that spans them if
    *     it has several shards, and otherwise as few as the rules allow
    * @param gather is passed on to the change
+   * @param packs whether each part gets as few outputs as the rules allow, which then span its
+   *     shards. All but its last are full. It is set from feature level 2 on.
    */
   record Compact(
       BuildRules rules,
@@ -44,8 +46,19 @@ public sealed interface Job {
       @Nullable List<Piece> context,
       List<ShardSet> parts,
       boolean gather,
-      boolean quick)
+      boolean quick,
+      boolean packs)
       implements Job {
+    public Compact(
+        BuildRules rules,
+        List<Piece> inputs,
+        @Nullable List<Piece> context,
+        List<ShardSet> parts,
+        boolean gather,
+        boolean quick) {
+      this(rules, inputs, context, parts, gather, quick, false);
+    }
+
     public Compact {
       ShardSet covered = parts.stream().reduce(ShardSet.EMPTY, ShardSet::union);
       if (!inputs.stream().map(Piece::shards).allMatch(covered::containsAll)) {

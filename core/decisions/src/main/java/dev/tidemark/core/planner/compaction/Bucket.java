@@ -6,6 +6,7 @@ import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,11 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket, PatchBucket {
 
   /** How these are rewritten, or null if they cannot be. */
   abstract @Nullable Run rewrite(List<Piece> inputs, boolean eager);
+
+  /** Those that {@link Scraps} may have while it has nothing to do. */
+  Stream<Piece> scraps() {
+    return Stream.empty();
+  }
 
   private boolean isDue(Piece piece) {
     return needsCleaning(piece)

@@ -17,7 +17,9 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,6 +94,8 @@ public final class Compaction {
 
   private long overQuotaUntil = LONG_AGO;
 
+  private List<ShardSet> toPart = List.of();
+
   /**
    * @param buildableBytes the largest segment that every worker can build
    */
@@ -160,6 +164,11 @@ public final class Compaction {
   /** A write was refused for the quota, so any waste at all is worth a rewrite for a while. */
   public void overQuota() {
     overQuotaUntil = collection.now() + Ledger.DEMAND_MS;
+  }
+
+  /** Each of these runs of shards is to get segments of its own, so that it can move. */
+  public void part(List<ShardSet> runs) {
+    toPart = runs;
   }
 
   public void reported(List<ReplicaReport.Waste> news) {
@@ -290,7 +299,9 @@ public final class Compaction {
         patchedBytes,
         writes.refusesPatches(),
         reservations.lackingRoom(),
-        stopped);
+        stopped,
+        planner.catalog().level() >= FeatureLevels.SECOND,
+        toPart);
   }
 
   private Pressure pressure() {

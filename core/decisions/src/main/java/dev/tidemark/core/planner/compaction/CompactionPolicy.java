@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * @param debt how many more segments there are than compaction would leave if it kept up
  */
 record CompactionPolicy(List<Run> runs, int debt) {
-  static CompactionPolicy of(Segments segments) {
+  static CompactionPolicy of(Segments segments, FullSegments full) {
     var homeless = new ArrayList<Piece>();
     var homes = new LinkedHashMap<ShardSet, List<Piece>>();
     for (Piece piece : segments.pieces) {
@@ -49,10 +49,10 @@ record CompactionPolicy(List<Run> runs, int debt) {
     if (segments.pressure.isDemand()) {
       List<Piece> idle =
           buckets.stream()
-              .filter(it -> it instanceof GroupBucket && it.runs.isEmpty() && !it.hasJob())
-              .flatMap(bucket -> bucket.free.stream())
+              .filter(it -> it.runs.isEmpty() && !it.hasJob())
+              .flatMap(Bucket::scraps)
               .toList();
-      runs.addAll(Scraps.runs(segments, idle));
+      runs.addAll(Scraps.runs(segments, idle, full));
     }
     runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::gain).reversed());
     return new CompactionPolicy(runs, buckets.stream().mapToInt(Bucket::debt).sum());
@@ -68,10 +68,12 @@ record CompactionPolicy(List<Run> runs, int debt) {
 
   /**
    * A group that has since been halved keeps a segment or two, as splitting them would only add
-   * objects. More would keep its shards from moving apart, so they are split like fresh ones.
+   * objects. More would keep its shards from moving apart, so they are split like fresh ones. While
+   * writes are refused they are not, or {@link Scraps} would join the parts again for ever.
    */
   private static boolean isOutgrown(Segments segments, ShardSet shards, List<Piece> its) {
     return its.size() > 2
+        && !segments.pressure.isDemand()
         && Segments.length(its) > segments.maxRunBytes
         && !segments.groups.contains(shards);
   }

@@ -4,6 +4,7 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,16 @@ final class FreshBucket extends Bucket {
     List<Piece> run = withSmaller(splittable.removeLast(), splittable);
     boolean eager = !edits && length <= segments.maxRunBytes;
     return runs.add(split(segments.canSplit(run) ? run : run.subList(0, 1), eager));
+  }
+
+  /** Those that are too large to be joined here, and that the nodes lack the room to split. */
+  @Override
+  Stream<Piece> scraps() {
+    return free.stream()
+        .filter(piece -> Segments.length(piece) > maxSpanningBytes / 2 && !canSplit(piece))
+        .filter(piece -> piece.content().editCount() == 0 && piece.content().loggedBytes() == 0)
+        .filter(piece -> piece.shards().equals(piece.content().shards()))
+        .filter(piece -> segments.nodeRuns.stream().anyMatch(it -> it.containsAll(piece.shards())));
   }
 
   /** Its bytes past the limit count too, up to the debt that stops writers. */

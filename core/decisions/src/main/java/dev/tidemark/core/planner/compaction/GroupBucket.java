@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.compaction;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The segments of one of the {@link ShardGroups}. A run of them becomes one segment. */
 final class GroupBucket extends Bucket {
@@ -27,6 +28,11 @@ final class GroupBucket extends Bucket {
       }
     }
     return runs;
+  }
+
+  @Override
+  Stream<Piece> scraps() {
+    return free.stream();
   }
 
   /** Two tiers may be filling. */

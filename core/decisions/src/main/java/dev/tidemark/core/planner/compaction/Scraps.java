@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
@@ -15,16 +14,19 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The segments that their buckets have no use for, and that are small enough for their overhead to
- * matter. Once writes are refused, neighbours are joined, and wide ones are made narrower.
+ * matter. Once writes are refused, neighbours are joined, wide ones are made narrower, and those
+ * too large to be joined are packed.
  *
  * <p>Groups change as a collection grows and moves, and each leaves segments whose shards no later
  * one has. With many shards on small nodes those came to a thousand, each alone in its bucket.
  * Writes were refused for their overhead, and no move freed one ({@code MemoryTest}).
  *
- * <p>Each run leaves fewer segments, or as many that span fewer shards, so this comes to an end.
+ * <p>Each run leaves fewer segments that are not full, or segments of fewer shards, so this comes
+ * to an end.
  */
 final class Scraps {
   /**
@@ -37,28 +39,36 @@ final class Scraps {
 
   private static final int WIDTH_RATIO = 4;
 
+  /** The outputs of a pair may share two shards, and leave a remainder whose packing adds two. */
+  private static final int LEAST_SHARED = 5;
+
   private final Segments segments;
+  private final FullSegments full;
 
   /** A worker would cut a larger output by shard. */
   private final long maxCharge;
 
   private final List<Run> runs = new ArrayList<>();
 
-  private Scraps(Segments segments) {
+  private Scraps(Segments segments, FullSegments full) {
     this.segments = segments;
+    this.full = full;
     maxCharge = segments.situation.rules().maxSegmentBytes() / 16 * 15;
   }
 
-  /** {@code idle} are the free segments of the group buckets that have nothing to do. */
-  static List<Run> runs(Segments segments, List<Piece> idle) {
-    var scraps = new Scraps(segments);
-    idle.stream()
-        .filter(piece -> piece.segment().origin() == Segment.Origin.COMPACT)
-        .filter(piece -> Segments.overheadMatters(piece, Segments.length(piece)))
-        .sorted(Comparator.comparingInt(piece -> piece.shards().first()))
-        .collect(groupingBy(scraps::kindOf, LinkedHashMap::new, toList()))
-        .values()
-        .forEach(alike -> scraps.narrow(scraps.join(alike)));
+  /** {@code idle} are what the buckets that have nothing to do offer. */
+  static List<Run> runs(Segments segments, List<Piece> idle, FullSegments full) {
+    var scraps = new Scraps(segments, full);
+    Map<Kind, List<Piece>> kinds =
+        idle.stream()
+            .filter(piece -> Segments.overheadMatters(piece, Segments.length(piece)))
+            .sorted(Comparator.comparingInt(piece -> piece.shards().first()))
+            .collect(groupingBy(scraps::kindOf, LinkedHashMap::new, toList()));
+    List<List<Piece>> left = kinds.values().stream().map(scraps::join).toList();
+    if (segments.situation.conditions().mayPack()) {
+      left.forEach(scraps::narrow);
+      kinds.forEach(scraps::pack);
+    }
     return scraps.runs;
   }
 
@@ -98,26 +108,71 @@ final class Scraps {
   private void narrow(List<Piece> alike) {
     for (int at = 0; at + 1 < alike.size(); at++) {
       List<Piece> pair = alike.subList(at, at + 2);
-      int apart = spanOf(pair.subList(0, 1)).size() + spanOf(pair.subList(1, 2)).size();
-      ShardSet span = spanOf(pair);
-      if (span.size() >= WIDTH_RATIO && 4 * span.size() <= 3 * apart) {
-        List<ShardSet> halves = ShardGroups.into(2, span, pair);
-        if (halves.size() == 2 && halves.stream().allMatch(half -> fits(pair, half))) {
-          runs.add(Run.split(pair, halves, true));
-          at++;
-        }
+      int shared = pair.getFirst().shards().intersection(pair.getLast().shards()).size();
+      if (shared >= LEAST_SHARED && 3 * shared >= Bucket.shardsOf(pair).size() && passes(pair)) {
+        runs.add(Run.pack(pair));
+        at++;
       }
     }
   }
 
-  /** Whether a part of some pieces is about a segment at most, if their shards are alike. */
-  private boolean fits(List<Piece> pieces, ShardSet part) {
-    long charge = 0;
-    for (Piece piece : pieces) {
-      ShardSet its = piece.shards();
-      charge += piece.content().charge() * its.intersection(part).size() / its.size();
+  /**
+   * Turns five segments into four, two at a time, as a full node has room for no more. Each pair
+   * becomes a full segment and a remainder, which shrinks until it fits beside its neighbour.
+   */
+  private void pack(Kind kind, List<Piece> alike) {
+    List<Piece> open = alike.stream().filter(piece -> !isFull(piece)).toList();
+    for (int from = 0, to; from < open.size(); from = to) {
+      to = from + 1;
+      while (to < open.size() && touch(open.get(to - 1), open.get(to))) {
+        to++;
+      }
+      List<Piece> row = open.subList(from, to);
+      if (fitInFewer(row) && isCalm(kind.nodeRun()) && passes(row.subList(0, 2))) {
+        runs.add(Run.pack(row.subList(0, 2)));
+      }
     }
-    return charge <= maxCharge;
+  }
+
+  /** Only neighbours are packed together, since a shard moves with all its segments. */
+  private static boolean touch(Piece first, Piece second) {
+    return second.shards().first() <= first.shards().stream().max().orElseThrow() + 1;
+  }
+
+  /** One that is over the limit is not, since it takes its excess from the node's slot too. */
+  private boolean isFull(Piece piece) {
+    long charge = piece.content().charge();
+    return full.contains(piece)
+        || (charge > maxCharge && charge <= segments.situation.rules().maxSegmentBytes());
+  }
+
+  private boolean fitInFewer(List<Piece> pieces) {
+    long overhead =
+        pieces.stream()
+            .mapToLong(piece -> piece.content().charge() - Segments.length(piece))
+            .min()
+            .orElse(0);
+    return pieces.size() > 1 && charge(pieces) - overhead <= (pieces.size() - 1) * maxCharge;
+  }
+
+  /** Any other rewrite gains more, and would wait for the room that a pair passes through. */
+  private boolean isCalm(ShardSet nodeRun) {
+    return Stream.concat(
+            segments.pieces.stream().filter(segments::isBeingRewritten),
+            runs.stream().flatMap(run -> run.inputs().stream()))
+        .noneMatch(piece -> piece.shards().intersects(nodeRun));
+  }
+
+  /** Whether the outputs can be loaded beside these, in the slot and the room for deletes. */
+  private boolean passes(List<Piece> inputs) {
+    Situation now = segments.situation;
+    long slot =
+        inputs.stream().mapToLong(it -> it.content().charge()).reduce(now.step(), Math::max);
+    return charge(inputs) - slot - now.step() <= now.room();
+  }
+
+  private static long charge(List<Piece> pieces) {
+    return pieces.stream().mapToLong(piece -> piece.content().charge()).sum();
   }
 
   private static long chargeJoined(List<Piece> inputs) {

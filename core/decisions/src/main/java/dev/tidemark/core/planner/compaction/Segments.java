@@ -73,7 +73,7 @@ public final class Segments {
     pressure = situation.conditions().pressure();
     List<Piece> all = situation.state().current().rowPieces();
     pieces = all.stream().filter(piece -> !piece.content().isOfPatches()).toList();
-    nodeRuns = ShardGroups.byNodes(situation.state());
+    nodeRuns = ShardGroups.byNodes(situation.state(), situation.conditions().toPart());
     groups = ShardGroups.bySize(nodeRuns, pieces, situation.rules().maxSpanningBytes());
     maxRunBytes = maxRunBytes(situation.rules().maxSegmentBytes());
     var byGroup = new LinkedHashMap<ShardSet, List<Piece>>();

@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
@@ -17,14 +16,20 @@ final class ShardGroups {
 
   /** The runs of shards that are on the same nodes. Copies for heat have no say in that. */
   static List<ShardSet> byNodes(CollectionState state) {
+    return byNodes(state, List.of());
+  }
+
+  /** The same once each of {@code leaving} has moved to another node. */
+  static List<ShardSet> byNodes(CollectionState state, List<ShardSet> leaving) {
     var runs = new ArrayList<ShardSet>();
     int shards = state.spec().shards();
-    List<Copy> asked = state.placement().asked(state.spec().copies());
+    var held = new ArrayList<>(leaving);
+    state.placement().asked(state.spec().copies()).forEach(copy -> held.add(copy.shards()));
     int from = 0;
     for (int shard = 1; shard <= shards; shard++) {
       boolean ends = shard == shards;
-      for (Copy copy : asked) {
-        ends |= copy.shards().contains(shard) != copy.shards().contains(shard - 1);
+      for (ShardSet each : held) {
+        ends |= each.contains(shard) != each.contains(shard - 1);
       }
       if (ends) {
         runs.add(ShardSet.range(from, shard));

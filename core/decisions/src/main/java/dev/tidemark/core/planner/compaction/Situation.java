@@ -8,6 +8,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,8 @@ record Situation(
    * @param lackingRoom the numbers of the replacements that wait until somebody makes room
    * @param stopped whether writes are being refused, and it has patch segments and has taken none
    *     for a while
+   * @param mayPack whether all workers can {@linkplain Job.Compact#packs pack} segments
+   * @param toPart the shards that placement would move, if they had segments of their own
    */
   record Conditions(
       Pressure pressure,
@@ -63,7 +66,9 @@ record Situation(
       long patchedBytes,
       boolean refusesPatches,
       Set<Long> lackingRoom,
-      boolean stopped) {}
+      boolean stopped,
+      boolean mayPack,
+      List<ShardSet> toPart) {}
 
   /** A change that needed its fullest node to have so much room. */
   record Unfit(Waiting change, long room) {}

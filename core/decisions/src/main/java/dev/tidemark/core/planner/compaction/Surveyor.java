@@ -78,6 +78,8 @@ final class Surveyor {
    */
   private final Map<Likeness, Long> rewritten = new HashMap<>();
 
+  private final FullSegments full = new FullSegments();
+
   private long maxSegmentBytes;
 
   /** How many rows, hidden or not, the collection had at the last survey of last resort. */
@@ -86,6 +88,7 @@ final class Surveyor {
   Survey survey(Situation now) {
     remember(now);
     Set<Long> taken = Compaction.taken(now.state(), now.running());
+    full.update(now, taken);
     var finest = new HashMap<Long, Cut>();
     coarser.forEach((id, its) -> finest.put(id, its.finest()));
     var outstanding = new Outstanding(now);
@@ -95,7 +98,7 @@ final class Surveyor {
     var segments =
         new Segments(
             now, taken, stuckInputs, waste, finest, keepsSettings(now), this::wasRewrittenInVain);
-    CompactionPolicy policy = CompactionPolicy.of(segments);
+    CompactionPolicy policy = CompactionPolicy.of(segments, full);
 
     var jobs = new ArrayList<Job>();
     Summaries.Need summary = Summaries.need(now, waste.values(), now.room() >= summaryRoom);
@@ -215,6 +218,9 @@ final class Surveyor {
   }
 
   private void noteRewritten(Segments segments, Run run, Job.Compact job) {
+    if (run.packs()) {
+      full.proposed(run, segments.situation);
+    }
     List<Long> edits =
         Objects.requireNonNullElse(job.context(), List.<Piece>of()).stream()
             .filter(piece -> piece.content().editCount() > 0)
@@ -238,6 +244,8 @@ final class Surveyor {
     CollectionState state = now.state();
     if (now.rules().maxSegmentBytes() < maxSegmentBytes) {
       rewritten.clear();
+    } else if (now.rules().maxSegmentBytes() > maxSegmentBytes) {
+      full.clear();
     }
     maxSegmentBytes = now.rules().maxSegmentBytes();
     if (now.conditions().pressure().isLastResort()) {
@@ -351,7 +359,8 @@ final class Surveyor {
         context,
         run.parts(),
         run.minor(),
-        quick && (run.minor() || !behind));
+        quick && (run.minor() || !behind),
+        run.packs());
   }
 
   /**
@@ -360,6 +369,9 @@ final class Surveyor {
    */
   private static long maxOutputBytes(Segments segments, Run run) {
     long usual = segments.situation.rules().maxSegmentBytes();
+    if (run.packs()) {
+      return usual;
+    }
     long largest =
         run.inputs().stream()
             .filter(piece -> piece.shards().size() > 1)

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,12 @@ record Advice(
    * @param askedCopies its spec's copies when this was said
    * @param wantedCopies those, and any for heat
    * @param unhelped whether something is wrong, and the last search found nothing to do about it
+   * @param toPart the runs of shards that could leave a full node, if they had their own segments
    */
-  record Verdict(int askedCopies, int wantedCopies, boolean unhelped, List<Crowding> crowding) {}
+  record Verdict(
+      int askedCopies,
+      int wantedCopies,
+      boolean unhelped,
+      List<Crowding> crowding,
+      List<ShardSet> toPart) {}
 }

@@ -246,6 +246,7 @@ public final class Allocator {
         runtime.replicas().wake(); // Its status has changed.
       }
       verdicts.put(name, verdict);
+      runtime.compaction().part(verdict.toPart());
     }
   }
 
@@ -254,7 +255,7 @@ public final class Allocator {
     Advice.Verdict last = verdicts.get(runtime.name());
     return last != null && last.askedCopies() == copies
         ? last
-        : new Advice.Verdict(copies, copies, false, List.of());
+        : new Advice.Verdict(copies, copies, false, List.of(), List.of());
   }
 
   public int wantedCopies(CollectionRuntime runtime) {

@@ -6,7 +6,9 @@ import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class CollectionPlan {
   private Placement placement;
   private List<Copy> asked = List.of();
   private Demand demand = Demand.NONE;
+  private final List<ShardSet> toPart = new ArrayList<>(0);
 
   CollectionPlan(Briefing.CollectionView view) {
     this.view = view;
@@ -37,6 +40,9 @@ final class CollectionPlan {
   }
 
   void place(Placement newer) {
+    if (!newer.serving().equals(placement.serving())) {
+      partNothing();
+    }
     placement = newer;
     asked = placement.asked(copies());
   }
@@ -44,6 +50,22 @@ final class CollectionPlan {
   /** Has the write that it was refused weigh as if it had been saved. */
   void countDemand() {
     demand = view.demand();
+  }
+
+  /**
+   * Asks compaction to give these shards their own segments. Those asked for earlier keep theirs,
+   * or two runs that each turn out too large to move would be cut off and joined again in turns.
+   */
+  void part(ShardSet shards) {
+    toPart.add(shards);
+  }
+
+  void partNothing() {
+    toPart.clear();
+  }
+
+  List<ShardSet> toPart() {
+    return List.copyOf(toPart);
   }
 
   Briefing.CollectionView view() {
@@ -137,6 +159,18 @@ final class CollectionPlan {
         ? 0
         : saved.computeIfAbsent(shards, _ -> Footprint.saved(view.state(), shards))
             + uncharged(shards);
+  }
+
+  /** About what that would be if no segment had both these shards and others. */
+  long parted(ShardSet shards) {
+    long bytes = saved(shards);
+    for (Piece piece : view.state().current().pieces()) {
+      ShardSet its = piece.shards();
+      if (its.intersects(shards)) {
+        bytes -= piece.content().charge() * its.minus(shards).size() / its.size();
+      }
+    }
+    return Math.max(0, bytes);
   }
 
   /**

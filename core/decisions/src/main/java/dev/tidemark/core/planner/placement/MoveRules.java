@@ -21,14 +21,18 @@ final class MoveRules {
   /** What a new collection may take of each node, in place of its {@link Room}. */
   private final @Nullable ToLongFunction<NodePlan> firstRoom;
 
-  private final boolean foresees;
+  private final ToLongFunction<ShardSet> weight;
 
-  /** {@code worst} is the most serious thing that is wrong with its own placement. */
+  /**
+   * @param worst the most serious thing that is wrong with its own placement
+   * @param onceParted whether shards weigh what they would in segments of their own
+   */
   MoveRules(
       CollectionPlan collection,
       Cluster cluster,
       Cost.@Nullable Term worst,
-      @Nullable ToLongFunction<NodePlan> firstRoom) {
+      @Nullable ToLongFunction<NodePlan> firstRoom,
+      boolean onceParted) {
     this.collection = collection;
     this.cluster = cluster;
     this.firstRoom = firstRoom;
@@ -36,7 +40,8 @@ final class MoveRules {
     boolean urgent =
         (worst != null && worst.room.isUrgent())
             || collection.serving().stream().anyMatch(copy -> cluster.node(copy).excess() > 0);
-    foresees = firstRoom != null || !(urgent || collection.spec().onDemand());
+    boolean foresees = firstRoom != null || !(urgent || collection.spec().onDemand());
+    weight = onceParted ? collection::parted : foresees ? collection::planned : collection::saved;
   }
 
   /**
@@ -44,7 +49,7 @@ final class MoveRules {
    * large would otherwise leave a lost copy with nowhere to go (aHintHoldsUpNoRepair).
    */
   long weigh(ShardSet shards) {
-    return foresees ? collection.planned(shards) : collection.saved(shards);
+    return weight.applyAsLong(shards);
   }
 
   /** Each room that a move to this node may turn out to have. */

@@ -37,6 +37,7 @@ final class MoveSearch {
 
   private Move.@Nullable Weighed best;
   private boolean waits;
+  private boolean allowsParted;
   private long effort;
 
   /** {@code firstRoom} is null unless the collection is new: see {@link MoveRules}. */
@@ -45,12 +46,26 @@ final class MoveSearch {
       Layout layout,
       Cluster cluster,
       @Nullable ToLongFunction<NodePlan> firstRoom) {
+    this(collection, layout, cluster, firstRoom, false);
+  }
+
+  /** Finds the move that would be best if its shards had segments of their own. */
+  static MoveSearch onceParted(CollectionPlan collection, Layout layout, Cluster cluster) {
+    return new MoveSearch(collection, layout, cluster, null, true);
+  }
+
+  private MoveSearch(
+      CollectionPlan collection,
+      Layout layout,
+      Cluster cluster,
+      @Nullable ToLongFunction<NodePlan> firstRoom,
+      boolean onceParted) {
     this.collection = collection;
     this.layout = layout;
     this.cluster = cluster;
     coverage = Coverage.of(collection.serving());
     before = layout.cost(collection.serving());
-    rules = new MoveRules(collection, cluster, before.worst(), firstRoom);
+    rules = new MoveRules(collection, cluster, before.worst(), firstRoom, onceParted);
   }
 
   Optional<Move.Weighed> best() {
@@ -65,6 +80,13 @@ final class MoveSearch {
   /** Whether a move is waiting for its turn. */
   boolean waits() {
     return waits;
+  }
+
+  /**
+   * Whether it found a move for shards that are {@linkplain CollectionPlan#toPart being parted}.
+   */
+  boolean allowsParted() {
+    return allowsParted;
   }
 
   /** The most serious thing that is wrong with the collection's own placement, if anything is. */
@@ -122,6 +144,7 @@ final class MoveSearch {
         }
       }
     }
+    collection.toPart().stream().filter(shards::containsAll).forEach(runs::add);
     return runs;
   }
 
@@ -154,6 +177,7 @@ final class MoveSearch {
     if (!rules.allow(move)) {
       return;
     }
+    allowsParted |= collection.toPart().contains(plain.shards());
     if (rules.awaitsItsTurn(move)) {
       waits = true;
     } else if (best == null || Move.Weighed.BEST_FIRST.compare(move, best) < 0) {

@@ -151,10 +151,32 @@ final class Mover {
     }
     if (apply(moves.stream().min(Move.Weighed.BEST_FIRST))) {
       return true;
-    } else if (overflows) {
-      clear(Room.NEEDED, node.collections().stream().flatMap(it -> wantsToLeave(it, node)));
+    } else if (overflows
+        && !clear(Room.NEEDED, node.collections().stream().flatMap(it -> wantsToLeave(it, node)))) {
+      part(node, targets);
     }
     return false;
+  }
+
+  /**
+   * A move takes every segment that has any of its shards, and frees only those that have no
+   * others. With hundreds of shards on small nodes no move fitted, and writes were refused beside
+   * nodes with 8% free. So the shards that would fit are first cut off ({@code PackingTest}).
+   */
+  private void part(NodePlan node, List<NodePlan> targets) {
+    var moves = new ArrayList<Move.Weighed>();
+    for (CollectionPlan collection : node.collections()) {
+      var search = MoveSearch.onceParted(collection, layout(collection), cluster);
+      search.tryRelieving(node, targets);
+      effortLeft -= search.effort();
+      if (search.allowsParted()) {
+        return;
+      }
+      search.best().filter(it -> it.gain() == Cost.Term.OVERFLOW).ifPresent(moves::add);
+    }
+    moves.stream()
+        .min(Move.Weighed.BEST_FIRST)
+        .ifPresent(best -> best.move().collection().part(best.move().shards()));
   }
 
   /** What must be served, or has its copies missing or failing, may have others moved for it. */

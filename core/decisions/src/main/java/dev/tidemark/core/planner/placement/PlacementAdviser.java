@@ -128,6 +128,7 @@ final class PlacementAdviser {
     while (!toRelieve.isEmpty() && hasTime()) {
       NodePlan node = toRelieve.removeFirst();
       boolean moved = mover.relieve(node);
+      node.collections().stream().filter(it -> !it.toPart().isEmpty()).forEach(changed::add);
       if (moved && node.excess() > 0) {
         toRelieve.addFirst(node);
       } else if (!moved && !isPressed(node)) {
@@ -200,12 +201,16 @@ final class PlacementAdviser {
 
   private void judge(CollectionPlan collection, Map<String, Advice.Verdict> news) {
     Mover.Outcome outcome = misplaced.get(collection);
+    if (collection.serving().stream().allMatch(copy -> cluster.node(copy).excess() <= 0)) {
+      collection.partNothing();
+    }
     var verdict =
         new Advice.Verdict(
             collection.copies(),
             heat.wantedCopies(collection),
             outcome == Mover.Outcome.HOPELESS || extras.lacksRoom(collection),
-            outcome == null ? List.of() : new Layout(cluster, heat, collection).crowded());
+            outcome == null ? List.of() : new Layout(cluster, heat, collection).crowded(),
+            collection.toPart());
     if (!verdict.equals(told.put(collection, verdict))) {
       news.put(collection.name(), verdict);
     }
