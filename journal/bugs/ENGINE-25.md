@@ -12,10 +12,23 @@ A refused `open` was blamed on the last new file, so that remedy would have had 
 
 **Test.** `OwnEngineTest` withdraws and replaces files that are refused at `load` and at `open`. `RefusedOpensTest` has six seals in one next, and `OpaqueCompactionTest` a copy that follows.
 
-**Within one seal** a refused `open` was still blamed on the last file, so a compaction of the named segment removed a good one. The node now bisects the new segments with further opens (`ProcessEngine.culpritIn`), which costs a few opens at each refusal. `ProcessEngineTest.aRefusedOpenIsBlamedOnItsBadFile` fails without that.
-
-**Left.** An `open` that crashes the engine is still blamed on its seal's last file. Each step of a bisection could end the engine again, and with it the searches of all its collections, so that was not built. The seal is the right one, and the command withdraws it whole. `soIsAnOpenThatCrashesTheEngine` is expected to fail.
-
 A draft that is no following copy misses a withdrawal, as it does any compaction, so its publish gets 409. That is the manual's rule for what cannot be carried over, and loses nothing. It was left as it is.
 
-A model that tested this fix saw, once, that an `open` which is refused for a bad index names the right segment, but its file of rows. That is open too.
+## Within one seal
+
+**Found by** models that tested that fix.
+
+**How it showed.** An `open` that crashed the engine was blamed on its seal's last file, so a compaction of the named segment removed a good one. An `open` that was refused for a bad index named the segment's rows.
+
+**Fix.** The node opens the view with its new segments added a few at a time, and then with the bad one's indexes added one at a time (`Culprits`). The first open that fails shows the file. An open that was at a crash used to be repeated whole and alone, and these steps take the place of that repeat.
+
+| also weighed | why not |
+| --- | --- |
+| Bisect. | It was built for refusals, and is replaced. Half of its opens fail, and each could end the engine, with the searches of all its collections. |
+| Look in a second process, whose crash harms no search. | Its memory is in no node's budget, and the manual promises an engine one process on each node. |
+
+**Cost.** Up to 64 opens more for a view that fails, or 64 for each further factor of 64 in its new segments. A bad segment ends each copy's engine twice, as before. It takes a third crash if the segment has several new files and the bad one is not the last, and one more for each such factor.
+
+**What it leaves.** An engine that cannot open a segment without its indexes fails in every step, so the segment's rows are named. While an engine starts again, status lists a wait for it that names any one of its objects, with no advice to remove that.
+
+**Test.** `ProcessEngineTest.anOpenThatFailsIsBlamedOnItsBadFile` also counts the crashes. Six of its nine cases failed without the fix, as did `aSoundViewIsNotRefusedForACrashWhileItOpened`. On real nodes, a crash for rows, a crash for an index and a refusal for an index each named their file.

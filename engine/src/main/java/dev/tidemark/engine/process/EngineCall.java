@@ -36,6 +36,10 @@ public sealed interface EngineCall {
   record Open(String view, RawJson settings, List<Segment> segments) implements EngineCall {
     /** The names of its segments and their indexes. */
     public List<String> objects() {
+      return objectsOf(segments);
+    }
+
+    public static List<String> objectsOf(List<Segment> segments) {
       var names = new ArrayList<String>();
       for (Segment segment : segments) {
         names.add(segment.object());

@@ -87,6 +87,8 @@ public final class SupervisedEngine implements AutoCloseable {
     /** The most that it has been charged at once, since few runtimes give freed pages back. */
     long peakCharge;
 
+    final CompletableFuture<Void> replaced = new CompletableFuture<>();
+
     Run(EngineProcess process) {
       this.process = process;
     }
@@ -128,6 +130,11 @@ public final class SupervisedEngine implements AutoCloseable {
       run.owed.keySet().forEach(repeat -> only.addAll(repeat.objects()));
     }
     return Optional.of(new Trouble(refusal.orElse(trouble), only));
+  }
+
+  /** Completes once it has a process, which may still be loading. */
+  public synchronized CompletableFuture<?> started() {
+    return run.process.hasEnded() ? run.replaced.copy() : CompletableFuture.completedFuture(null);
   }
 
   /** If this fails, the object is not loaded. {@code mender} runs before each repeated load. */
@@ -385,6 +392,7 @@ public final class SupervisedEngine implements AutoCloseable {
       return;
     }
     restartAtNanos = 0;
+    Run ended = run;
     try {
       run = new Run(new EngineProcess(settings.command(), log));
     } catch (IOException e) {
@@ -403,6 +411,7 @@ public final class SupervisedEngine implements AutoCloseable {
     objects.keySet().forEach(object -> given.add(loaded(object)));
     // One fails only if it is no longer wanted, or if the process has ended.
     var _ = all(given).whenComplete((_, _) -> caughtUp(started));
+    ended.replaced.complete(null);
   }
 
   private synchronized CompletableFuture<RawJson> reopened(Run to, EngineCall.Open open) {

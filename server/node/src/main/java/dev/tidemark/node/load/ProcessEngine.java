@@ -26,7 +26,6 @@ import dev.tidemark.store.Checksums;
 import dev.tidemark.wire.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +63,9 @@ public final class ProcessEngine implements ServingEngine {
 
   private static final long MERGING_BYTES = 96 << 20;
 
+  /** An engine that takes longer to start again cannot be started. */
+  private static final long RESTART_MS = 20_000;
+
   private final String name;
   private final SupervisedEngine engine;
   private final EngineTurns turns;
@@ -74,6 +76,7 @@ public final class ProcessEngine implements ServingEngine {
   /** The names of the objects that have been in an open view. */
   private final Set<String> viewed = ConcurrentHashMap.newKeySet();
 
+  private final Culprits culprits = new Culprits(object -> !viewed.contains(object));
   private final Shares merging = new Shares(MERGING_BYTES);
   private final AtomicLong views = new AtomicLong();
   private final Map<Long, Integer> searches = new ConcurrentHashMap<>();
@@ -156,6 +159,7 @@ public final class ProcessEngine implements ServingEngine {
     await(named(engine.free(nameOf(object)), ErrorCode.UNAVAILABLE));
     given.remove(nameOf(object));
     viewed.remove(nameOf(object));
+    culprits.forget(nameOf(object));
   }
 
   /** Two objects may start at one byte of a file, so the length is part of the name. */
@@ -187,7 +191,7 @@ public final class ProcessEngine implements ServingEngine {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return openOrBlame(spec, pieces);
+            return openOrBlame(spec, pieces.stream().map(ProcessEngine::segment).toList());
           } catch (IOException e) {
             throw new CompletionException(e);
           }
@@ -195,84 +199,92 @@ public final class ProcessEngine implements ServingEngine {
         Thread::startVirtualThread);
   }
 
-  private View.Named openOrBlame(CollectionSpec spec, List<Piece> pieces) throws IOException {
-    var answered = new AtomicBoolean();
-    try {
-      return open(spec, pieces, answered);
-    } catch (RefusedObjectException refused) {
-      throw answered.get()
-          ? new RefusedObjectException(
-              String.valueOf(refused.getMessage()), culpritIn(spec, pieces))
-          : refused;
-    }
-  }
-
-  /**
-   * An engine does not say for which file it refuses a view, and the status named a good one
-   * ({@code ProcessEngineTest}). So this bisects the new pieces, for as long as the engine lives.
-   */
-  private @Nullable StoredObject culpritIn(CollectionSpec spec, List<Piece> pieces) {
-    var fresh = new LinkedHashMap<Piece, StoredObject>();
-    for (Piece piece : pieces) {
-      piece.content().objects().stream()
-          .filter(object -> !viewed.contains(nameOf(object)))
-          .findFirst()
-          .ifPresent(object -> fresh.put(piece, object));
-    }
-    List<Piece> suspected = List.copyOf(fresh.keySet());
-    int refused = suspected.size();
-    for (int taken = 0; refused - taken > 1; ) {
-      int tried = (taken + refused) / 2;
-      Set<Piece> leftOut = Set.copyOf(suspected.subList(tried, suspected.size()));
-      var answered = new AtomicBoolean();
+  /** A suspect is not opened whole, so that its second crash, if it has one, shows the file. */
+  private View.Named openOrBlame(CollectionSpec spec, List<EngineCall.Segment> segments)
+      throws IOException {
+    Suspects.Query whole = newFilesOf(spec, segments);
+    if (!suspects.knows(whole)) {
       try {
-        close(open(spec, pieces.stream().filter(it -> !leftOut.contains(it)).toList(), answered));
-        taken = tried;
-      } catch (IOException _) {
-        if (!answered.get()) {
-          return null;
-        }
-        refused = tried;
+        return open(spec, segments, true);
+      } catch (RefusedObjectException refused) {
+        LOG.info("Looking for the bad file in a view of {}: {}", spec.name(), refused.getMessage());
       }
     }
-    return refused == 0 ? null : fresh.get(suspected.get(refused - 1));
+
+    boolean alone = suspects.knows(whole);
+    Culprits.Culprit culprit =
+        culprits.in(segments, (view, counts) -> trial(spec, view, counts, alone)).orElse(null);
+    StoredObject blamed = culprit == null ? null : given.get(culprit.object());
+    if (culprit != null && culprit.failure().isFatal()) {
+      throw new RefusedObjectException(culprit.failure().why(), blamed);
+    }
+    try {
+      return open(spec, segments, true); // It may have refused only a part by itself.
+    } catch (RefusedObjectException refused) {
+      throw new RefusedObjectException(String.valueOf(refused.getMessage()), blamed);
+    }
+  }
+
+  private Optional<Culprits.Failure> trial(
+      CollectionSpec spec, List<EngineCall.Segment> view, boolean counts, boolean alone)
+      throws IOException {
+    Suspects.Query files = newFilesOf(spec, view);
+    if (alone) {
+      suspects.suspect(files);
+    }
+    await(engine.started().completeOnTimeout(null, RESTART_MS, TimeUnit.MILLISECONDS));
+    try {
+      close(open(spec, view, counts));
+      return Optional.empty();
+    } catch (IOException e) {
+      boolean isFatal = suspects.isBanned(files);
+      if (!isFatal && !(e instanceof RefusedObjectException)) {
+        throw e;
+      }
+      return Optional.of(new Culprits.Failure(String.valueOf(e.getMessage()), isFatal));
+    }
+  }
+
+  /** An open is known by the objects that no view has had. */
+  private Suspects.Query newFilesOf(CollectionSpec spec, List<EngineCall.Segment> segments) {
+    return Suspects.Query.toOpen(
+        spec.id(),
+        EngineCall.Open.objectsOf(segments).stream()
+            .filter(it -> !viewed.contains(it))
+            .collect(Collectors.toUnmodifiableSet()));
   }
 
   /**
-   * An open is known by the objects that no view has had. A crash counts as its refusal at once, so
-   * that the planner tries their changes apart, and the same ones come again.
+   * A crash counts as its refusal.
    *
-   * @param answered is set if the engine refuses it with a reply
+   * @param counts whether its objects are {@link #viewed} from then on
    */
-  private View.Named open(CollectionSpec spec, List<Piece> pieces, AtomicBoolean answered)
+  private View.Named open(CollectionSpec spec, List<EngineCall.Segment> segments, boolean counts)
       throws IOException {
     var view = new View.Named(spec.name() + "#" + views.incrementAndGet());
-    List<EngineCall.Segment> segments = pieces.stream().map(ProcessEngine::segment).toList();
     var open = new EngineCall.Open(view.name(), settingsOf(spec), segments);
-    List<String> fresh = open.objects().stream().filter(it -> !viewed.contains(it)).toList();
-    Supplier<CompletableFuture<?>> call = () -> engine.open(open);
-    if (fresh.isEmpty()) {
-      await(refusable(call.get()));
+    Suspects.Query files = newFilesOf(spec, segments);
+    if (files.opened().isEmpty()) {
+      await(refusable(engine.open(open)));
       return view;
     }
     var crashed = new AtomicBoolean();
     try {
       giveNewFiles(
           spec,
-          Suspects.Query.toOpen(spec.id(), Set.copyOf(fresh)),
+          files,
           () ->
-              call.get()
+              engine
+                  .open(open)
                   .whenComplete(
-                      (_, why) -> {
-                        crashed.set(why != null && EngineException.wasOpenAtACrash(why));
-                        answered.set(
-                            why != null
-                                && EngineException.kindOf(why) != EngineException.Kind.ENDED);
-                      }));
+                      (_, why) ->
+                          crashed.set(why != null && EngineException.wasOpenAtACrash(why))));
     } catch (IOException e) {
       throw crashed.get() ? new RefusedObjectException(String.valueOf(e.getMessage())) : e;
     }
-    viewed.addAll(fresh);
+    if (counts) {
+      viewed.addAll(files.opened());
+    }
     return view;
   }
 

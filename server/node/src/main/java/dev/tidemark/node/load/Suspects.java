@@ -76,13 +76,30 @@ final class Suspects {
    */
   synchronized boolean isSuspect(Query query) {
     Verdict verdict = verdictOn(query);
-    if (verdict != null && clockMs.getAsLong() - verdict.sinceMs() < verdict.banMs()) {
+    if (verdict != null && isBanned(query)) {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE,
           "this query has ended the engine %s twice in a row, and is not run on this node for %d s"
               .formatted(engine, verdict.banMs() / 1_000));
     }
     return verdict != null;
+  }
+
+  /** Whether it is a suspect, even one that may not run. */
+  synchronized boolean knows(Query query) {
+    return verdictOn(query) != null;
+  }
+
+  synchronized boolean isBanned(Query query) {
+    Verdict verdict = verdictOn(query);
+    return verdict != null && clockMs.getAsLong() - verdict.sinceMs() < verdict.banMs();
+  }
+
+  /** For an open of some of a suspect's files. */
+  synchronized void suspect(Query query) {
+    if (!query.opened().isEmpty() && !knows(query)) {
+      note(query, 0, false);
+    }
   }
 
   /** Whether a suspect must not run until the engine has no new file in hand. */

@@ -8,9 +8,10 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.process.SupervisedEngine;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessEngineTest {
@@ -39,7 +41,8 @@ class ProcessEngineTest {
 
   /**
    * The query "boom" ends it. A load, and the query "slow", last until the file "go" exists, and
-   * end it if "crash" does. It refuses to open a "bad" file, and a "fatal" one ends it.
+   * end it if "crash" does. It refuses to open a "bad" file, a "fatal" one ends it, and a "once"
+   * one ends only the first process.
    */
   private static final String ENGINE =
       """
@@ -49,7 +52,8 @@ class ProcessEngineTest {
         id=${line#*'"id":'}; id=${id%%,*}
         case $line in
           *'"boom"'*) exit 5 ;;
-          *'"open"'*fatal*) exit 5 ;;
+          *'"open"'*fatal*) echo >> crashes; exit 5 ;;
+          *'"open"'*once*) [ -e crashes ] || { echo >> crashes; exit 5; }; reply $id ;;
           *'"open"'*bad*) echo '{"jsonrpc":"2.0","id":'$id',"error":{"code":1,"message":"no"}}' ;;
           *'"load"'* | *'"slow"'*) touch loading
             (while kill -0 $$ && ! [ -e go ]; do [ -e crash ] && kill -USR1 $$; sleep 0.05; done
@@ -157,42 +161,74 @@ class ProcessEngineTest {
     assertThat(uncaught).isEmpty();
   }
 
+  /**
+   * Each segment has two indexes. {@code file} is 0 for the bad one's rows, or else its index.
+   *
+   * @param crashes how many it may take to find the file, however often the view is asked for
+   */
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, 3, 4})
-  void aRefusedOpenIsBlamedOnItsBadFile(int bad) throws IOException {
-    assertBlamed(bad, "bad");
+  @CsvSource({
+    "bad, 5, 0, 0, 0",
+    "bad, 5, 2, 0, 0",
+    "bad, 5, 4, 0, 0",
+    "bad, 5, 2, 1, 0",
+    "bad, 5, 3, 2, 0",
+    "fatal, 5, 2, 0, 3",
+    "fatal, 5, 0, 1, 3",
+    "fatal, 5, 3, 2, 2",
+    "fatal, 66, 2, 2, 3"
+  })
+  void anOpenThatFailsIsBlamedOnItsBadFile(String name, int count, int bad, int file, int crashes)
+      throws IOException {
+    List<Piece> pieces =
+        IntStream.range(0, count).mapToObj(n -> piece(n, n == bad ? file : -1, name)).toList();
+    try (ProcessEngine engine = startWith(pieces)) {
+      for (int retry = 0; retry < 3; retry++) {
+        assertThat(catchThrowable(engine.open(SPEC, pieces)::join).getCause())
+            .isInstanceOfSatisfying(
+                RefusedObjectException.class,
+                refused ->
+                    assertThat(refused.culprit())
+                        .as("the blamed file")
+                        .isEqualTo(pieces.get(bad).content().objects().get(file)));
+      }
+    }
+    Path log = dir.resolve("crashes");
+    assertThat(Files.exists(log) ? Files.size(log) : 0).as("crashes").isEqualTo(crashes);
   }
 
   @Test
-  @KnownBug(id = "ENGINE-25", fails = "the blamed file")
-  void soIsAnOpenThatCrashesTheEngine() throws IOException {
-    assertBlamed(2, "fatal");
-  }
-
-  private void assertBlamed(int bad, String name) throws IOException {
-    List<Piece> pieces =
-        IntStream.range(0, 5).mapToObj(n -> piece(n, n == bad ? name : "good")).toList();
-    try (ProcessEngine engine = start()) {
-      Files.createFile(dir.resolve("go"));
-      Path empty = Files.createFile(dir.resolve("rows"));
-      for (Piece piece : pieces) {
-        engine.load(SPEC, piece.content().rows(), empty, () -> {});
-      }
-      assertThat(catchThrowable(engine.open(SPEC, pieces)::join).getCause())
-          .isInstanceOfSatisfying(
-              RefusedObjectException.class,
-              refused ->
-                  assertThat(refused.culprit())
-                      .as("the blamed file")
-                      .isEqualTo(pieces.get(bad).content().rows()));
+  void aSoundViewIsNotRefusedForACrashWhileItOpened() throws IOException {
+    List<Piece> pieces = List.of(piece(0, -1, ""), piece(1, 0, "once"));
+    try (ProcessEngine engine = startWith(pieces)) {
+      assertThat(engine.open(SPEC, pieces)).succeedsWithin(PATIENCE);
     }
   }
 
-  private static Piece piece(int id, String name) {
-    var object = new StoredObject("1/" + id + "-" + name, 0, 0, 0, null, 1);
-    return Piece.whole(
-        new Segment(
-            id + 1, 1, Segment.Origin.SEAL, new Content(ShardSet.of(0), 1, 0, object, List.of())));
+  private ProcessEngine startWith(List<Piece> pieces) throws IOException {
+    Files.createFile(dir.resolve("go"));
+    Path empty = Files.createFile(dir.resolve("rows"));
+    ProcessEngine engine = start();
+    for (Piece piece : pieces) {
+      for (StoredObject object : piece.content().objects()) {
+        engine.load(SPEC, object, empty, () -> {});
+      }
+    }
+    return engine;
+  }
+
+  private static Piece piece(int id, int named, String name) {
+    List<StoredObject> files =
+        IntStream.range(0, 3)
+            .mapToObj(n -> "1/%d-%s%d".formatted(id, n == named ? name : "good", n))
+            .map(file -> new StoredObject(file, 0, 0, 0, null, 1))
+            .toList();
+    List<Index> indexes =
+        IntStream.of(1, 2)
+            .mapToObj(n -> new Index("i" + n, new IndexSettings.Opaque(1), files.get(n)))
+            .toList();
+    var content = new Content(ShardSet.of(0), 1, 0, files.getFirst(), indexes);
+    return Piece.whole(new Segment(id + 1, 1, Segment.Origin.SEAL, content));
   }
 
   /** In a node, the background verification may find the damage first and hide this path. */
