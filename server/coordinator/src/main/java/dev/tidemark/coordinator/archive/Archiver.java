@@ -71,7 +71,11 @@ public final class Archiver implements KeptStates {
   private record Pruned(Generation generation, Retention.Kept kept, long atMs, boolean isFinal) {}
 
   private final Host host;
-  private final ReservedRoom store;
+  private final ArchiveStore store;
+
+  /** The same, for the writes that a drop waits for. */
+  private final ReservedRoom reserve;
+
   private final UnarchivedLog log;
   private final long historyMs;
   private final LongSupplier unixTimeMs;
@@ -88,7 +92,8 @@ public final class Archiver implements KeptStates {
   public Archiver(
       Host host, ArchiveStore store, UnarchivedLog log, Duration history, LongSupplier unixTimeMs) {
     this.host = host;
-    this.store = new ReservedRoom(store, log, unixTimeMs);
+    this.store = store;
+    this.reserve = new ReservedRoom(store, log, unixTimeMs);
     this.log = log;
     this.historyMs = history.toMillis();
     this.unixTimeMs = unixTimeMs;
@@ -117,7 +122,7 @@ public final class Archiver implements KeptStates {
     shippedAtMs = unixTimeMs.getAsLong();
     try {
       log.shipped(
-          next, LogPart.write(store, next.after(), next.entries(), next.end().uploadEpoch()));
+          next, LogPart.write(reserve, next.after(), next.entries(), next.end().uploadEpoch()));
     } catch (DamagedArchiveException e) {
       log.abandon(next.after().generation());
       throw e;
@@ -158,7 +163,7 @@ public final class Archiver implements KeptStates {
       addSnapshot(progress);
       prune(progress);
     }
-    store.resizeIfDue(progress, host::committed);
+    reserve.resizeIfDue(progress, host::committed);
   }
 
   private void takeOver(long term) throws IOException {
@@ -173,7 +178,7 @@ public final class Archiver implements KeptStates {
     }
     heard.ifPresent(log::abandon);
     var generation = new Generation(all.highestNumber() + 1, host.cluster(), historyAfter(own));
-    var _ = store.put(generation.claimKey(), CLAIM, null);
+    var _ = reserve.put(generation.claimKey(), CLAIM, null);
     long oldestUpload = host.confirmLead();
     CatalogImage image = host.committed();
     if (host.leadingTerm() != term) {
@@ -182,7 +187,7 @@ public final class Archiver implements KeptStates {
     tenure = new Tenure(term, generation);
     long nowMs = unixTimeMs.getAsLong();
     ArchivedSnapshot.Written first =
-        ArchivedSnapshot.write(store, generation, image, oldestUpload, nowMs);
+        ArchivedSnapshot.write(reserve, generation, image, oldestUpload, nowMs);
     log.adopt(
         new ArchiveProgress(
             generation,

@@ -10,21 +10,20 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The archive's store, with room set aside in files that hold nothing. A dropped collection's files
  * are deleted only once the archive has the drop, and a full store would never take that. So a
- * write that fails while a drop waits gives the room back, and is tried again ({@code
+ * write that fails while a drop waits gives room back, and is tried again ({@code
  * ArchiveTest.aDropMakesRoomInAFullStore}).
+ *
+ * <p>The room is as much as the archive can come to need, unless the collections take less. No drop
+ * could then free as much as the archive is waiting to write.
  */
 final class ReservedRoom implements ArchiveStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReservedRoom.class);
-
-  /** The collections take this many times the room that is set aside. */
-  private static final int USED_PER_RESERVED = 16;
 
   /** It also gives the drop's deletes time to happen, before the room is taken again. */
   static final long PERIOD_MS = 30_000;
@@ -34,7 +33,8 @@ final class ReservedRoom implements ArchiveStore {
   private final LongSupplier unixTimeMs;
   private volatile long changedAtMs;
   private volatile long sizedAtPosition;
-  private volatile long spentOnDrop;
+  private volatile boolean isBroached;
+  private volatile long emptiedForDrop;
 
   ReservedRoom(ArchiveStore store, UnarchivedLog log, LongSupplier unixTimeMs) {
     this.store = store;
@@ -42,42 +42,54 @@ final class ReservedRoom implements ArchiveStore {
     this.unixTimeMs = unixTimeMs;
   }
 
+  /** It gives back a file at a time, since a worker may take any room that it finds. */
   @Override
   public ArchiveRequest.Reply serve(ArchiveRequest request) throws IOException {
-    try {
-      return store.serve(request);
-    } catch (IOException e) {
-      long drop = log.lastUnarchivedDrop();
-      if (!(request instanceof ArchiveRequest.Put) || drop == 0 || drop == spentOnDrop) {
-        throw e;
+    for (int held = -1; ; held--) {
+      try {
+        return store.serve(request);
+      } catch (IOException e) {
+        long drop = log.lastUnarchivedDrop();
+        if (!(request instanceof ArchiveRequest.Put) || drop == 0 || drop == emptiedForDrop) {
+          throw e;
+        }
+        held = held < 0 ? filesHeld() : held;
+        if (held == 0) {
+          emptiedForDrop = drop;
+          throw e;
+        }
+        if (!isBroached) {
+          LOG.info("The archive uses its reserved room to record a drop, since {}", e.getMessage());
+        }
+        isBroached = true;
+        keepOnly(held - 1, held);
       }
-      changedAtMs = unixTimeMs.getAsLong();
-      store.delete(keysFrom(0));
-      spentOnDrop = drop;
-      LOG.info("The archive uses its reserved room to record a drop, since {}", e.getMessage());
-      return store.serve(request);
     }
   }
 
   /** Now and then, while the catalog changes, sets aside as much as it calls for. */
   void resizeIfDue(ArchiveProgress progress, Supplier<CatalogImage> catalog) throws IOException {
+    if (log.lastUnarchivedDrop() > 0) {
+      return;
+    }
+    if (isBroached) { // A lone coordinator's deletes also wait for a note, which needs room too.
+      keepOnly(0, filesHeld());
+      isBroached = false;
+    }
     long nowMs = unixTimeMs.getAsLong();
-    if (progress.position() == sizedAtPosition
-        || log.lastUnarchivedDrop() > 0
-        || Math.abs(nowMs - changedAtMs) < PERIOD_MS) {
+    if (progress.position() == sizedAtPosition || Math.abs(nowMs - changedAtMs) < PERIOD_MS) {
       return;
     }
     changedAtMs = nowMs;
-    int files = filesFor(Math.min(usedBytes(catalog.get()) / USED_PER_RESERVED, mostBytes()));
-    if (store.get(key(files), 1).isPresent()) {
-      store.delete(keysFrom(files));
-    }
-    for (int file = 0; file < files; file++) {
-      if (store.get(key(file), 1).isEmpty()) {
+    int wanted = filesFor(Math.min(usedBytes(catalog.get()), mostNeeded(progress)));
+    if (!has(wanted - 1)) {
+      for (int file = filesHeld(); file < wanted && log.lastUnarchivedDrop() == 0; file++) {
         byte[] noise = new byte[bytesOf(file)]; // A store may compress what it is given.
         new SplittableRandom(file).nextBytes(noise);
         var _ = store.put(key(file), noise, null);
       }
+    } else if (has(wanted)) {
+      keepOnly(wanted, filesHeld());
     }
     sizedAtPosition = progress.position();
   }
@@ -89,13 +101,29 @@ final class ReservedRoom implements ArchiveStore {
         .sum();
   }
 
-  /** Enough for all the log that can wait, or for a snapshot whose tails are as large. */
-  private long mostBytes() {
-    return 2 * log.maxBytes();
+  /** Enough for all the log that can wait, or for a snapshot whose tails have grown as large. */
+  private long mostNeeded(ArchiveProgress progress) {
+    return progress.snapshot().bytes() + 2 * log.maxBytes();
   }
 
-  private List<String> keysFrom(int first) {
-    return IntStream.range(first, filesFor(mostBytes())).mapToObj(ReservedRoom::key).toList();
+  /** Files are added and deleted only at the end. */
+  private int filesHeld() throws IOException {
+    int held = 0;
+    while (has(held)) {
+      held++;
+    }
+    return held;
+  }
+
+  private boolean has(int file) throws IOException {
+    return store.get(key(file), 1).isPresent();
+  }
+
+  private void keepOnly(int kept, int held) throws IOException {
+    changedAtMs = unixTimeMs.getAsLong();
+    for (int file = held - 1; file >= kept; file--) {
+      store.delete(List.of(key(file)));
+    }
   }
 
   private static int filesFor(long bytes) {

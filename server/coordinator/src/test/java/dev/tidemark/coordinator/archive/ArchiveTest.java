@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,6 +191,48 @@ class ArchiveTest {
 
       assertThat(group.files).as("the dropped collection's files").isEmpty();
       assertThat(latestPosition()).isEqualTo(group.catalog.position());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "40, false", "0, true"})
+  void alsoIfItNeedsASnapshotWithFullTailsOrAWorkerTakesTheRoom(int writesBefore, boolean isTaken)
+      throws IOException {
+    group.create("other");
+    writeNoise(writesBefore);
+    group.second();
+    group.create("shop");
+    group.seal("shop", 16 << 20);
+    group.second();
+    group.nowMs += ReservedRoom.PERIOD_MS;
+    group.second();
+    var capacity = new AtomicLong(storedBytes());
+    var workerWaits = new AtomicBoolean(isTaken);
+    group.network =
+        request -> {
+          if (request instanceof ArchiveRequest.Put put
+              && storedBytes() + put.bytes().length > capacity.get()) {
+            throw new IOException("the store is full");
+          }
+          ArchiveRequest.Reply reply = store.serve(request);
+          if (request instanceof ArchiveRequest.Delete && workerWaits.getAndSet(false)) {
+            capacity.set(storedBytes());
+          }
+          return reply;
+        };
+    writeNoise(isTaken ? 5 : 11); // Eleven overflow the backlog.
+
+    dropAndWait();
+
+    assertThat(group.files).as("the dropped collection's files").isEmpty();
+    assertThat(latestPosition()).isEqualTo(group.catalog.position());
+  }
+
+  private void writeNoise(int writes) {
+    for (int write = 0; write < writes; write++) {
+      byte[] lines = new byte[100_000];
+      new Random(group.nowMs).nextBytes(lines);
+      group.append("other", lines);
     }
   }
 

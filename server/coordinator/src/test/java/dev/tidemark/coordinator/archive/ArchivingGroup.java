@@ -212,6 +212,10 @@ final class ArchivingGroup {
     serve(name, new Change.Seal(List.of(upload(name))));
   }
 
+  void seal(String name, long bytes) {
+    serve(name, new Change.Seal(List.of(upload(name, bytes))));
+  }
+
   void compact(String name) {
     List<Change.Input> inputs =
         state(name).current().pieces().stream()
@@ -245,13 +249,17 @@ final class ArchivingGroup {
             name, state(name).superseded().stream().map(Version::number).toList()));
   }
 
-  /** Its epoch is any that is still open. */
   private Content upload(String name) {
+    return upload(name, 9);
+  }
+
+  /** Its epoch is any that is still open. */
+  private Content upload(String name, long bytes) {
     long epoch = Math.max(0, catalog.uploadEpoch() - ++uploads % (Catalog.OPEN_EPOCHS + 1));
     String file =
         new FileName(state(name).spec().id(), epoch, uploads + "p" + catalog.position()).toString();
     files.add(file);
-    return new Content(ShardSet.all(1), 1, 0, new StoredObject(file, 0, 9, 1), List.of());
+    return new Content(ShardSet.all(1), 1, 0, new StoredObject(file, 0, bytes, 1), List.of());
   }
 
   private CollectionState state(String name) {
