@@ -120,6 +120,9 @@ public final class CellHeartbeat implements AutoCloseable {
   }
 
   private void tick() {
+    if (roster.hasFounded()) {
+      eviction.founded();
+    }
     if (roster.group() != Roster.NO_GROUP) {
       eviction.tick(roster.group(), roster.members(), wire.nowMs());
       for (Member member : roster.others()) {

@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * <p>Coordinators that were paused, and taken for gone, would acknowledge writes between waking and
  * their next look (AssumedStoppedTest). So one that has started or slept is <em>unsure</em>, and
  * answers nothing until it has looked, or has heard from a member that is sure. Only a group that
- * has slept as a whole thus needs the store.
+ * has slept as a whole thus needs the store. Knowing of no store makes nobody sure but a founder,
+ * since an empty directory knows of none either (EvictionTest).
  */
 public final class Eviction implements Witness {
   /** A restore finds coordinators silent for this long before it takes them for gone. */
@@ -101,7 +102,9 @@ public final class Eviction implements Witness {
                 throw noMark(group);
               }
               looked = true;
-              becomeSure(asked);
+              if (all.contains(Tenancy.MARKED)) {
+                becomeSure(asked);
+              }
               return all.stream().filter(note -> !note.equals(Tenancy.MARKED)).toList();
             });
   }
@@ -123,12 +126,8 @@ public final class Eviction implements Witness {
    * listings, so once it has worked it is repeated only now and then.
    */
   void tick(long group, List<Member> members, long nowMs) {
-    long awake = wakings();
     boolean marked = hasStore.getAsBoolean(); // Asking saves the news.
-    if (!marked) {
-      becomeSure(awake);
-    }
-    if (evicted || !look.isDone() || (nowMs < dueMs && !isHeld() && isSure())) {
+    if (evicted || !look.isDone() || (nowMs < dueMs && !isHeld() && (isSure() || !marked))) {
       return;
     }
     dueMs = nowMs + ObjectStore.CLAIM_PERIOD.toMillis();
@@ -165,6 +164,13 @@ public final class Eviction implements Witness {
                       becomeSure(asked);
                     }
                   });
+    }
+  }
+
+  /** This process has founded its cluster, which no restore can have replaced before that. */
+  void founded() {
+    if (!hasStore.getAsBoolean()) {
+      becomeSure(0);
     }
   }
 

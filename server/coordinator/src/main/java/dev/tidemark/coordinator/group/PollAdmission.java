@@ -65,6 +65,7 @@ final class PollAdmission {
       }
     }
     if (round.isFounding() || round.seats().size() == 1) {
+      roster.seeFounding();
       roster.markWhole();
       return round.heard().stream().anyMatch(MemberStatus::blank)
           ? Optional.of("until every member has joined the new group")

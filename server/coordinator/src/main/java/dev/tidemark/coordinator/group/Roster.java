@@ -48,6 +48,7 @@ public final class Roster {
   private volatile boolean filling;
 
   private volatile long forcedAtMs;
+  private volatile boolean sawFounding;
 
   /** Not saved: an operator's word holds for the disks that were there when it was given. */
   private final Set<String> givenUp = ConcurrentHashMap.newKeySet();
@@ -105,6 +106,15 @@ public final class Roster {
   /** Whether its directory belonged to a group before this start, and so may be an older copy. */
   public boolean hasRestarted() {
     return hasRestarted;
+  }
+
+  /** Whether this process has been in its group from the very beginning. */
+  public boolean hasFounded() {
+    return sawFounding && !hasRestarted;
+  }
+
+  void seeFounding() {
+    sawFounding = true;
   }
 
   public boolean isForeign(long otherGroup) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +129,35 @@ class EvictionTest {
     clock.addAndGet(Eviction.SLEEP_MS);
     eviction.askIfUnsure(() -> UNKNOWN_QUESTION);
     assertThat(eviction.obstacle()).isPresent();
+  }
+
+  @Test
+  void oneOnAnEmptyDirectoryIsNotSureBeforeItHasSeenTheMarkedStore() {
+    var hasCaughtUp = new AtomicBoolean();
+    var eviction = new Eviction((_, _) -> notes, hasCaughtUp::get, () -> false, List.of());
+    eviction.tick(7, List.of(), 0);
+    notes = completedFuture(List.of()); // A bare mount point.
+    eviction.tick(7, List.of(), 10_000);
+    assertThat(eviction.isSure()).isFalse();
+
+    hasCaughtUp.set(true);
+    assertThat(eviction.obstacle()).isPresent();
+    notes = completedFuture(List.of(Tenancy.MARKED));
+    eviction.tick(7, List.of(), 10_001);
+    assertThat(eviction.obstacle()).isEmpty();
+  }
+
+  @Test
+  void aFounderIsSureUntilItSleeps() {
+    var clock = new AtomicLong();
+    var eviction = new Eviction((_, _) -> DOWN, () -> false, () -> false, List.of(clock::get));
+    eviction.founded();
+    assertThat(eviction.isSure()).isTrue();
+
+    clock.addAndGet(Eviction.SLEEP_MS);
+    eviction.tick(7, List.of(), 0);
+    eviction.founded();
+    assertThat(eviction.isSure()).isFalse();
   }
 
   @Test
