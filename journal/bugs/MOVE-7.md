@@ -6,12 +6,19 @@
 
 **Cause.** They were two commands, and the drop knew nothing of the backup.
 
-**Fix.** They are one: `backup --collection NAME --drop`. It takes a write token before the backup and drops with that, so the catalog refuses the drop as late after any write or other change. It tries three times, and refuses a collection that has drafts. A plain `drop` is unchanged, since restoring a spoiled collection also is a backup, later writes and a drop.
+**Fix.** They are one: `backup --collection NAME --drop`. It takes a write token before the backup and drops with that, so the catalog refuses the drop as late after any write or other change. It tries three times, and refuses a collection that has drafts.
 
-**Cost.** Each try holds writes back for up to 2 s, as any drop does.
+That left the plain `drop`, which the earlier manual used. The repair of a spoiled collection also is a backup, later writes and a drop, so the caller has to say which is meant. `backup --collection` records its last write in the catalog. In a service with cells, a drop after a later write gets 409, unless it has `discard_changes` (`DropAfterBackup`). The refusal tells the owner of a spoiled collection to leave the backup alone, since another run would spoil that too.
 
-**Test.** `MovedCollectionTest.theLastBackupDropsOnlyWhatItHas`.
+| also weighed | why not |
+| --- | --- |
+| Refuse in any cluster. | It was built first, as "Refuse the steps of a move that would leave something behind". A cluster without cells moves nothing, so its programs would break for no gain. |
+| Record it only at the move's trial restore. | That would spare repairs, but lose the writes of whoever skips the step. |
+| Let a check with `restore --as` lift it, as the sign of a repair. | One who moves a collection may check the backup in the same way. |
+| Let a backup of the whole cell record it too. | Every drop in a service with nightly backups would need the flag, and no manual moves by such a backup. |
 
-**What is open.** A move that ends with a plain `drop` still loses those writes, since nothing tells it from the repair of a spoiled collection. `MovedCollectionTest.aMoveThatEndsWithAPlainDropLosesNoWrite` is expected to fail.
+**Cost.** Each try of `--drop` holds writes back for up to 2 s, as any drop does. With cells, a program that backs up single collections, writes to them and drops them must pass `discard_changes`. So must one that drops an own engine's collection after such a backup and a restart of the coordinators, which moves its numbers.
 
-**An attempt, not kept.** 8db96fff refuses a plain drop of a collection that was backed up by itself and written since, unless the caller asks to discard. It never ran on real processes, its test overwrote another class of the same name, and it would refuse drops that programs of earlier releases make. It is still the fix to try.
+**What it leaves.** The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
+
+**Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aMoveThatEndsWithAPlainDropLosesNoWrite`, which was expected to fail and now expects the refusal. `MovedNameTest.aDropThatWouldLoseWritesSinceTheBackupMustSaySo` adds a change of leader.

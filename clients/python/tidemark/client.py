@@ -139,8 +139,10 @@ class Tidemark:
         """`more` takes the other keys of a definition, such as `shards` and `copies`."""
         return self._redefine(collection, "PUT", {"fields": fields, **more})
 
-    def drop(self, collection: str) -> Json:
-        return self._redefine(collection, "DELETE", None)
+    def drop(self, collection: str, discard_changes: bool = False) -> Json:
+        """With cells, one that has changed since a backup of it alone needs `discard_changes`."""
+        body = {"discard_changes": True} if discard_changes else None
+        return self._redefine(collection, "DELETE", body)
 
     def set_quota(self, collection: str, size: int | None) -> Json:
         """Bounds the bytes that writes may bring one copy to. None removes the bound."""

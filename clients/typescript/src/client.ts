@@ -227,9 +227,10 @@ export class Tidemark {
     return this.#redefine(collection, "PUT", definition);
   }
 
-  drop(collection: string): Promise<CollectionStatus> {
+  /** With cells, one that has changed since a backup of it alone needs `discard_changes`. */
+  drop(collection: string, options?: { discard_changes?: boolean }): Promise<CollectionStatus> {
     return this.#orderOf(collection).enqueue(ANY_ROW, (timeoutMs) =>
-      this.#redefine(collection, "DELETE", undefined, timeoutMs),
+      this.#redefine(collection, "DELETE", options, timeoutMs),
     );
   }
 

@@ -8,7 +8,6 @@ import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.CollectionRecovery;
 import dev.tidemark.coordinator.backup.LastBackup;
-import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
@@ -63,10 +62,12 @@ abstract class BackupCommands implements Callable<Integer> {
 
     @Override
     Manifest transfer(
-        LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
+        RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
-      return Backup.take(
-          catalog, objects, backup, collection, System.currentTimeMillis(), progress);
+      Manifest taken =
+          Backup.take(catalog, objects, backup, collection, System.currentTimeMillis(), progress);
+      catalog.backedUp(taken);
+      return taken;
     }
 
     @Override
@@ -158,7 +159,7 @@ abstract class BackupCommands implements Callable<Integer> {
 
     @Override
     Manifest transfer(
-        LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
+        RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
       return Recovery.restore(
           catalog, objects, backup, assumeStopped.given, System::currentTimeMillis, progress);
@@ -192,7 +193,7 @@ abstract class BackupCommands implements Callable<Integer> {
   private long notedAt = System.nanoTime();
 
   abstract Manifest transfer(
-      LiveCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
+      RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
       throws IOException;
 
   abstract String done();

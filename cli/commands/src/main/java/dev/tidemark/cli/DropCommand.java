@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.status.CollectionStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +22,11 @@ final class DropCommand extends ClientCommand {
       description = "Where two cells have the name: the one to drop it from.")
   @Nullable String cell;
 
+  @Option(
+      names = "--discard-changes",
+      description = "With cells: drop it even if it has changed since a `backup --collection`.")
+  boolean discards;
+
   @Override
   void run(TidemarkClient client) {
 
@@ -34,8 +40,13 @@ final class DropCommand extends ClientCommand {
         throw Checks.bad("nothing was dropped");
       }
     }
-    output.result(
-        cell == null ? client.admin().drop(collection) : client.admin().drop(collection, cell),
-        () -> "Dropped " + collection + ".");
+    output.result(drop(client), () -> "Dropped " + collection + ".");
+  }
+
+  private CollectionStatus drop(TidemarkClient client) {
+    if (discards) {
+      return client.admin().dropDiscardingChanges(collection, cell);
+    }
+    return cell == null ? client.admin().drop(collection) : client.admin().drop(collection, cell);
   }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftList;
 import dev.tidemark.api.DraftRequest;
+import dev.tidemark.api.DropRequest;
 import dev.tidemark.api.FieldRequest;
 import dev.tidemark.api.ForgetCellRequest;
 import dev.tidemark.api.Headers;
@@ -70,19 +71,26 @@ public final class Admin {
    * repeated.
    */
   public CollectionStatus drop(String collection) {
-    return dropAt(collection, "");
+    return dropAt(collection, null, null);
   }
 
   /** Where two cells have a collection of this name, drops the one in {@code cell}. */
   public CollectionStatus drop(String collection, String cell) {
-    return dropAt(collection, "/cells/" + segment(cell));
+    return dropAt(collection, cell, null);
   }
 
-  private CollectionStatus dropAt(String collection, String place) {
+  /** Drops it even if it has been written since a backup of it alone. */
+  public CollectionStatus dropDiscardingChanges(String collection, @Nullable String cell) {
+    return dropAt(collection, cell, new DropRequest(true));
+  }
+
+  private CollectionStatus dropAt(
+      String collection, @Nullable String cell, @Nullable DropRequest body) {
+    String place = cell == null ? "" : "/cells/" + segment(cell);
     String path = ApiCalls.collectionPath(collection) + place;
     long deadline = calls.awaitWrites(collection);
     return changed(
-        collection, calls.changeBy(deadline, "DELETE", path, null, CollectionStatus.class));
+        collection, calls.changeBy(deadline, "DELETE", path, body, CollectionStatus.class));
   }
 
   /** The next search then confirms its version, and so cannot land on a dropped predecessor. */

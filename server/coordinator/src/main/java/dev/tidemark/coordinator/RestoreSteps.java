@@ -26,7 +26,9 @@ record RestoreSteps(Inbox inbox, CatalogReplica replica, CellFence fence, CellHe
 
   /** Drops a collection that is to be restored in another cell. It blocks. */
   boolean drop(RemoteCatalog.Drop drop) {
-    var _ = ask(new Call.Guarded<>(new Call.Drop(drop.collection()), drop.key(), drop.token()));
+    // Its token is from before the backup, so it discards nothing.
+    var call = new Call.Drop(drop.collection(), true, true);
+    var _ = ask(new Call.Guarded<>(call, drop.key(), drop.token()));
     return true;
   }
 

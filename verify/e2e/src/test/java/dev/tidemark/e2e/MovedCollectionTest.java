@@ -9,7 +9,6 @@ import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
@@ -142,17 +141,30 @@ class MovedCollectionTest {
   }
 
   @Test
-  @KnownBug(id = "MOVE-7", fails = "the moved rows")
   void aMoveThatEndsWithAPlainDropLosesNoWrite() {
     create("plain", "first").ok();
     cli("c1", "store", "plain").ok("backup", dir);
     write("plain", "late", ROW).ok();
-    send("DELETE", "plain", "");
+    assertThat(send("DELETE", "plain", "").status()).isEqualTo(409);
+    cli("c1", "store", "plain").ok("backup", dir);
+    send("DELETE", "plain", "").ok();
     cli("cell2-c1", "store/cell2", "plain").ok("restore", dir);
 
     assertThat(send("POST", "plain/search", "{}").ok().get("total").asInt())
         .as("the moved rows")
         .isOne();
+  }
+
+  @Test
+  void aSpoiledCollectionIsDroppedWithItsLaterWritesOnRequest() {
+    create("spoiled", "cell2").ok();
+    cli("cell2-c1", "store/cell2", "spoiled").ok("backup", dir);
+    write("spoiled", "junk", ROW).ok();
+    var client = new Cli(List.of("--url=" + cluster.url()));
+
+    assertThat(client.fails("drop", "spoiled")).contains("--discard-changes");
+    client.ok("drop", "spoiled", "--discard-changes");
+    assertThat(send("GET", "spoiled", "").status()).isEqualTo(404);
   }
 
   @Test

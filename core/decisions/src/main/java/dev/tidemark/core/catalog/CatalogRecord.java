@@ -242,6 +242,9 @@ public sealed interface CatalogRecord {
   /** Gives up a waiting compaction or swap that is not in next. A seal is never discarded. */
   record Discarded(String collection, long change) implements OfCollection {}
 
+  /** See {@link CollectionState#backedUp}. It needs feature level 2. */
+  record BackedUp(String collection, long lastWrite) implements OfCollection {}
+
   record RewriteOrdered(String collection) implements OfCollection {}
 
   /** A record about a draft's {@link ChangesSinceFork}. */

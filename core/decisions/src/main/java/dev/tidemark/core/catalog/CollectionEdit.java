@@ -47,6 +47,7 @@ final class CollectionEdit {
   private Tail tail;
   private long ageOffset;
   private @Nullable FurthestPositions furthest;
+  private @Nullable Long backedUp;
 
   CollectionEdit(CollectionState state) {
     before = state;
@@ -70,6 +71,7 @@ final class CollectionEdit {
     tail = state.tail();
     ageOffset = state.ageOffset();
     furthest = state.furthest();
+    backedUp = state.backedUp();
   }
 
   CollectionState result() {
@@ -87,7 +89,8 @@ final class CollectionEdit {
         sources,
         tail,
         ageOffset,
-        furthest);
+        furthest,
+        backedUp);
   }
 
   /** Searches keep their definition until a version names this one. */
@@ -113,6 +116,10 @@ final class CollectionEdit {
 
   void ageOffset(long epochs) {
     ageOffset = epochs;
+  }
+
+  void backedUp(long lastWrite) {
+    backedUp = lastWrite;
   }
 
   void orderRewrite() {

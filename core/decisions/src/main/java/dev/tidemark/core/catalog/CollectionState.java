@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources the position of each stream, as of the newest saved seal
  * @param ageOffset see {@link Catalog#ageOf}
  * @param furthest to be read by {@link FurthestPositions#of}
+ * @param backedUp the last write in the latest backup of it alone. See {@link DropAfterBackup}.
  */
 public record CollectionState(
     CollectionSpec spec,
@@ -49,7 +50,8 @@ public record CollectionState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sources,
     Tail tail,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageOffset,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FurthestPositions furthest) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FurthestPositions furthest,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long backedUp) {
 
   public CollectionState {
     sources = Objects.requireNonNullElse(sources, Map.of());

@@ -52,7 +52,8 @@ final class Renaming {
         essence.sources(),
         essence.tail(),
         essence.ageOffset(),
-        essence.furthest());
+        essence.furthest(),
+        null);
   }
 
   private static <T> List<T> each(List<T> values, UnaryOperator<T> rename) {

@@ -55,7 +55,8 @@ public final class Restore {
         state.sources(),
         state.tail(),
         state.ageOffset(),
-        state.furthest());
+        state.furthest(),
+        state.backedUp());
   }
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
@@ -175,7 +176,8 @@ public final class Restore {
         state.sources(),
         state.tail(),
         state.ageOffset(),
-        state.furthest());
+        state.furthest(),
+        state.backedUp());
   }
 
   static long highest(CatalogImage image) {

@@ -72,7 +72,8 @@ final class SegmentRenumbering {
         state.sources(),
         state.tail(),
         state.ageOffset(),
-        state.furthest());
+        state.furthest(),
+        state.backedUp());
   }
 
   private Draft draft(Draft draft) {

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
@@ -134,7 +135,7 @@ final class Calls {
         answerRepeat(guarded.call(), reply, afterEffect);
       } else {
         if (guarded.call() instanceof Call.Drop drop) {
-          drafts.requireRightToDiscard(drop);
+          requireDroppable(drop);
           requireNoWriteSince(guarded.token(), drop.collection());
         }
         CatalogRecord.Called receipt = CallRules.receipt(planner.catalog(), guarded);
@@ -162,10 +163,17 @@ final class Calls {
       if (guarded.call() instanceof Call.Drop drop
           && fresh != null
           && refusal.code() == ErrorCode.STALE_TOKEN) {
-        drafts.requireRightToDiscard(drop);
+        requireDroppable(drop);
         requireNoWriteSince(fresh, drop.collection());
       }
       throw refusal;
+    }
+  }
+
+  private void requireDroppable(Call.Drop drop) {
+    drafts.requireRightToDiscard(drop);
+    if (!drop.discards()) {
+      DropAfterBackup.requireNothingLost(planner.catalog(), runtimes.get(drop.collection()).state());
     }
   }
 
@@ -453,6 +461,14 @@ final class Calls {
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
+      case Call.BackedUp c -> {
+        runtimes
+            .find(c.collection())
+            .filter(it -> it.state().spec().id() == c.id())
+            .ifPresent(
+                it -> it.replicas().record(new CatalogRecord.BackedUp(c.collection(), c.lastWrite())));
+        yield true;
+      }
       case Call.HoldFiles c -> {
         held.hold(c, planner.now());
         yield true;

@@ -153,8 +153,14 @@ public sealed interface Call<R> {
    * Answers with the collection's last status, and a repeat with an empty one.
    *
    * @param mayRedefine whether the caller may discard a draft with other shards, fields or indexes
+   * @param discards whether it gives up the writes since the collection was {@link BackedUp}
    */
-  record Drop(String collection, boolean mayRedefine) implements OnCollection, About {
+  record Drop(String collection, boolean mayRedefine, boolean discards)
+      implements OnCollection, About {
+    public Drop(String collection, boolean mayRedefine) {
+      this(collection, mayRedefine, false);
+    }
+
     public Drop(String collection) {
       this(collection, true);
     }
@@ -721,6 +727,14 @@ public sealed interface Call<R> {
     @Override
     public Class<SlowChanges> replyType() {
       return SlowChanges.class;
+    }
+  }
+
+  /** Says that a backup of this collection alone is complete. It needs feature level 2. */
+  record BackedUp(String collection, long id, long lastWrite) implements Call<Boolean> {
+    @Override
+    public Class<Boolean> replyType() {
+      return Boolean.class;
     }
   }
 

@@ -1,4 +1,6 @@
 package dev.tidemark.core.planner;
+import dev.tidemark.core.catalog.DropAfterBackup;
+import dev.tidemark.core.catalog.CollectionState;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -449,6 +451,55 @@ class MovedNameTest {
 
     assertThat(refusalOf(() -> writePlainly("fenced"))).isEqualTo(ErrorCode.CONFLICT);
     assertThat(writePlainly("other").repeated()).isFalse();
+  }
+
+  @Test
+  void aDropThatWouldLoseWritesSinceTheBackupMustSaySo() {
+    recreateIn("east");
+    writePlainly("backed up");
+    noteBackup(service.cell("east"));
+    writePlainly("later");
+    service.failOver("east");
+    Rig east = service.cell("east");
+
+    assertThatThrownBy(() -> drop(east, false)).hasMessageContaining("--discard-changes");
+    drop(east, true);
+    recreateIn("east");
+    writePlainly("of its namesake");
+    drop(east, false);
+  }
+
+  @Test
+  void aDropNeedNotIfTheBackupHasThemOrThereIsNoOtherCell() {
+    recreateIn("east");
+    noteBackup(service.cell("east"));
+    writePlainly("later");
+    noteBackup(service.cell("east"));
+    drop(service.cell("east"), false);
+
+    var alone = new Rig();
+    alone.addNodes(1, 100 * Rig.MB);
+    alone.create(SHOP, 1, 1);
+    noteBackup(alone);
+    alone.call(Call.Submit.of(alone.state(SHOP).spec(), List.of(), alone.seal(SHOP, 1_000), false));
+    drop(alone, false);
+  }
+
+  private static void noteBackup(Rig cell) {
+    CollectionState state = cell.state(SHOP);
+    cell.call(new Call.BackedUp(SHOP, state.spec().id(), DropAfterBackup.lastWriteOf(state)));
+  }
+
+  private void drop(Rig cell, boolean discards) {
+    var drop = new Call.Drop(SHOP, true, discards);
+    String key = "drop-" + ++numbers;
+    WriteToken token =
+        catchThrowableOfType(
+                TidemarkException.class,
+                () -> cell.call(new Call.Guarded<>(drop, key, WriteToken.NONE), PATIENCE_MS))
+            .freshToken();
+    cell.call(new Call.Guarded<>(drop, key, token == null ? cell.log.token() : token), PATIENCE_MS);
+    assertThat(cell.log.collection(SHOP)).isEmpty();
   }
 
   private void finalizeIn(String cell) {

@@ -1,4 +1,5 @@
 package dev.tidemark.coordinator.backup;
+import dev.tidemark.core.catalog.DropAfterBackup;
 
 import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.cells.Vouching;
@@ -8,11 +9,13 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.wire.ArchiveEnd;
@@ -59,6 +62,9 @@ public final class RemoteCatalog implements LiveCatalog {
   public static final Method<Part, Boolean> LARGE_STEP = Method.of(91, Part.class, Boolean.class);
 
   public static final Method<Drop, Boolean> DROP = Method.of(97, Drop.class, Boolean.class);
+
+  public static final Method<Call.BackedUp, Boolean> BACKED_UP =
+      Method.of(103, Call.BackedUp.class, Boolean.class);
 
   /** One attempt to drop a collection, as in {@link Call.Guarded}. */
   public record Drop(String collection, String key, WriteToken token) {}
@@ -159,6 +165,20 @@ public final class RemoteCatalog implements LiveCatalog {
   public void restore(CatalogImage backup, long base, Source source) {
     byte[] packed = Format.pack(new Import(backup, base, source));
     patiently(() -> upload(leader(), IMPORT, packed));
+  }
+
+  /** After a backup of one collection, has a drop refused that would lose later writes. */
+  public void backedUp(Manifest backup) {
+    if (backup.catalog().level() < FeatureLevels.SECOND) {
+      return;
+    }
+    for (CollectionState state : backup.catalog().collections()) {
+      if (state.spec().name().equals(backup.only())) {
+        var call =
+            new Call.BackedUp(state.spec().name(), state.spec().id(), DropAfterBackup.lastWriteOf(state));
+        patiently(() -> ask(leader(), BACKED_UP, call));
+      }
+    }
   }
 
   void drop(Drop attempt) {

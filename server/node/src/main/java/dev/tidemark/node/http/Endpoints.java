@@ -119,11 +119,11 @@ final class Endpoints {
         Endpoint.of("collections", "GET /v1/collections", STATUS, overview::collections),
         Endpoint.of("usage", "GET /v1/usage", STATUS, overview::usage),
         Endpoint.of("create", "PUT " + COLLECTION, MANAGE, this::create),
-        Endpoint.of(
+        Endpoint.withBody(
             "drop",
             "DELETE " + COLLECTION,
             MANAGE,
-            r -> service.change(new Call.Drop(r.collection()), r.arrival()).thenApply(Reply::json)),
+            r -> service.change(r.asDrop(), r.arrival()).thenApply(Reply::json)),
         Endpoint.of("set_copies", "PUT " + COLLECTION + "/copies", MANAGE, this::setCopies),
         Endpoint.of("set_quota", "PUT " + COLLECTION + "/quota", MANAGE, this::setQuota),
         Endpoint.of(
@@ -162,7 +162,7 @@ final class Endpoints {
             r -> overview.onNode(r, new Call.Forget(r.item()))),
         Endpoint.withBody(
             "forget_cell", "DELETE /v1/cells/{cell}", MANAGE_CLUSTER, overview::forgetCell),
-        Endpoint.of(
+        Endpoint.withBody(
             "drop_in_cell",
             "DELETE " + COLLECTION + "/cells/{cell}",
             MANAGE_CLUSTER,

@@ -239,9 +239,7 @@ final class Overview {
   CompletableFuture<Reply> dropInCell(Request request) {
     String cell = Checks.cellName(request.item());
 
-    return service
-        .changeCell(cell, new Call.Drop(request.collection()), request.arrival())
-        .thenApply(Reply::json);
+    return service.changeCell(cell, request.asDrop(), request.arrival()).thenApply(Reply::json);
   }
 
   private <R> CompletableFuture<Reply> reply(

@@ -1,8 +1,10 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.DropRequest;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.Sha256;
 import dev.tidemark.model.SourcePosition;
@@ -56,6 +58,10 @@ record Request(
 
   <T> T json(Class<T> type) {
     return Json.read(body, type);
+  }
+
+  Call.Drop asDrop() {
+    return new Call.Drop(collection(), true, json(DropRequest.class).discardChanges());
   }
 
   private record NoKeys() {}

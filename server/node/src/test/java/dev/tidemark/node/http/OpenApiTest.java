@@ -10,6 +10,7 @@ import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DeleteRequest;
 import dev.tidemark.api.DraftRequest;
+import dev.tidemark.api.DropRequest;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.Facet;
 import dev.tidemark.api.FenceRequest;
@@ -119,6 +120,8 @@ class OpenApiTest {
                   .expectingFields(SampleService.SPEC.fields())),
           Map.entry("publish", new PublishRequest(41L, 0.5, true)),
           Map.entry("rollback", new RollbackRequest("monday")),
+          Map.entry("drop", new DropRequest(true)),
+          Map.entry("drop_in_cell", new DropRequest(true)),
           Map.entry("forget_cell", new ForgetCellRequest(true)),
           Map.entry("finalize_upgrade", Map.of()),
           Map.entry("compact", Map.of()));

@@ -1,0 +1,34 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+
+/**
+ * A collection moves to another cell by a backup of it alone, a drop and a restore. A write between
+ * the first two was acknowledged and lost. Nothing tells that drop from the one of a spoiled
+ * collection, so its caller has to ({@code MovedNameTest}).
+ */
+public final class DropAfterBackup {
+  private DropAfterBackup() {}
+
+  /** Rises with each write. An own engine's compactions and swaps count, as they are not ours. */
+  public static long lastWriteOf(CollectionState state) {
+    return state.spec().opaque() ? state.counters().change() : state.counters().seal();
+  }
+
+  /** A cluster that has no cells moves nothing, so its drops are never refused. */
+  public static void requireNothingLost(Catalog catalog, CollectionState state) {
+    Long backedUp = state.backedUp();
+    if (backedUp != null
+        && backedUp != lastWriteOf(state)
+        && catalog.directory().cells().isPresent()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          ("%1$s has changed since it was backed up by itself, so a move to another cell would lose"
+                  + " writes. If you are moving it, run that backup again with --drop. If it is"
+                  + " spoiled or unwanted, leave the backup as it is and run `tidemark drop %1$s"
+                  + " --discard-changes`, or send {\"discard_changes\": true}")
+              .formatted(state.spec().name()));
+    }
+  }
+}
