@@ -12,4 +12,10 @@
 
 **A second fix.** A copy that was restored for a trial was still followed, if it took over most of a client's addresses. We had argued that only the operator can tell it from a real restore. But the restore sees that its source still answers. Such a copy now begins a descent of its own, so only its own clients follow it and its heirs. `BackupTest.clientsMayFollowARestoreButNotACopyOfAClusterThatRuns` shows it.
 
+**A third fix.** A model that tested the operator's tools found that the trial copy of a *first cell* still took the live clients' writes, as soon as one of its nodes had a live node's former address. A name lists the later cells' origins, the copy had them from its backup, and one number in common is enough. A service that begins as a copy beside its running source now has a number in its list of cells (`Lineage.copy`), which its nodes mix into every origin. Its heirs keep that number, and it goes if the copy takes its source's place after all.
+
+To leave out the origins of cells that have not joined the copy was weighed. A cell that is restored into the trial does join it, with the live one's origin. The number needs feature level 2 in the copy, which a new cluster has.
+
+`ClusterNameTest.noCellOfATrialCopyTakesTheLiveServicesCalls` and `RegistrarTest.aCopyAndItsCellsAndHeirsAreMarkedUntilItTakesItsSourcesPlace` show it. On real processes, the live service had 8 of 22 acknowledged writes before the fix, and all of them after it.
+
 **Cost.** A client must be made anew for a cluster that was filled again by import, or restored while the old one ran. One that was restored while the old one was stopped is its successor, and is followed as the manual says.

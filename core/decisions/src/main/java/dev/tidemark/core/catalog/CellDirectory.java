@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.FeatureLevels;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,6 +92,7 @@ public final class CellDirectory {
     var members = new LinkedHashMap<String, Cells.Member>();
     var homes = new LinkedHashMap<String, String>();
     Lineage lineage = saved == null ? Lineage.NONE : saved.cells().lineage();
+    long copy = live.level() < FeatureLevels.SECOND ? 0 : backup.provenance().copyIn(lineage, base);
     if (saved != null) {
       // With no gateways, a copy that is restored for a trial cannot reach the real cells.
       for (Cells.Member member : saved.cells().all()) {
@@ -112,7 +114,8 @@ public final class CellDirectory {
             saved == null ? List.of() : saved.cells().forgotten(),
             here == null ? List.of() : here.cells().clashes(),
             0,
-            new Lineage(lineage.replaced(), backup.provenance().beside(), lineage.newcomers())),
+            new Lineage(
+                lineage.replaced(), backup.provenance().beside(), lineage.newcomers(), copy)),
         homes);
   }
 

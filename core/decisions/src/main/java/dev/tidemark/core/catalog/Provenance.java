@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.FeatureLevels;
 import java.util.List;
 import java.util.Objects;
@@ -60,6 +61,19 @@ public record Provenance(
 
   public boolean isRestoredFrom(BackupId backup) {
     return restoredFrom != null && restoredFrom.withoutAncestor().equals(backup.withoutAncestor());
+  }
+
+  /**
+   * The {@link Lineage#copy} of a first cell with this provenance. A copy that has taken its
+   * source's place after all is that service again.
+   *
+   * @param fresh a number that no other copy has
+   */
+  public long copyIn(Lineage lineage, long fresh) {
+    if (restoredFrom == null || !beside.contains(restoredFrom.cluster())) {
+      return lineage.copy();
+    }
+    return lineage.replaced().contains(restoredFrom.cluster()) ? 0 : fresh;
   }
 
   /** As in {@link BackupId}, or 0 if the catalog was not restored. */

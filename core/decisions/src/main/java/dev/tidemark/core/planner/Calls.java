@@ -4,8 +4,8 @@ import dev.tidemark.core.catalog.CallCharge;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.catalog.DropAfterBackup;
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
@@ -173,7 +173,8 @@ final class Calls {
   private void requireDroppable(Call.Drop drop) {
     drafts.requireRightToDiscard(drop);
     if (!drop.discards()) {
-      DropAfterBackup.requireNothingLost(planner.catalog(), runtimes.get(drop.collection()).state());
+      DropAfterBackup.requireNothingLost(
+          planner.catalog(), runtimes.get(drop.collection()).state());
     }
   }
 
@@ -466,7 +467,9 @@ final class Calls {
             .find(c.collection())
             .filter(it -> it.state().spec().id() == c.id())
             .ifPresent(
-                it -> it.replicas().record(new CatalogRecord.BackedUp(c.collection(), c.lastWrite())));
+                it ->
+                    it.replicas()
+                        .record(new CatalogRecord.BackedUp(c.collection(), c.lastWrite())));
         yield true;
       }
       case Call.HoldFiles c -> {

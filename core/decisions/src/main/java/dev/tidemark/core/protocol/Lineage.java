@@ -13,12 +13,17 @@ import java.util.stream.Stream;
  * @param beside the first cells that this list's is a copy of, which admit no cell that has it
  * @param newcomers the cells that some other has yet to hear of. A restore might not find them, so
  *     their word alone does not open the first cell.
+ * @param copy tells a service that began as a copy beside its running source from that source,
+ *     whose cells have the same origins. It is 0 in any other service, and below feature level 2.
  */
-public record Lineage(List<Long> replaced, List<Long> beside, List<String> newcomers) {
-  public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of());
+public record Lineage(List<Long> replaced, List<Long> beside, List<String> newcomers, long copy) {
+  public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), 0);
 
   public Lineage replacing(List<Long> groups) {
     return new Lineage(
-        Stream.concat(replaced.stream(), groups.stream()).distinct().toList(), beside, newcomers);
+        Stream.concat(replaced.stream(), groups.stream()).distinct().toList(),
+        beside,
+        newcomers,
+        copy);
   }
 }

@@ -1,6 +1,4 @@
 package dev.tidemark.core.planner;
-import dev.tidemark.core.catalog.DropAfterBackup;
-import dev.tidemark.core.catalog.CollectionState;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;

@@ -1,5 +1,4 @@
 package dev.tidemark.coordinator.backup;
-import dev.tidemark.core.catalog.DropAfterBackup;
 
 import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.cells.Vouching;
@@ -10,6 +9,7 @@ import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
@@ -175,7 +175,8 @@ public final class RemoteCatalog implements LiveCatalog {
     for (CollectionState state : backup.catalog().collections()) {
       if (state.spec().name().equals(backup.only())) {
         var call =
-            new Call.BackedUp(state.spec().name(), state.spec().id(), DropAfterBackup.lastWriteOf(state));
+            new Call.BackedUp(
+                state.spec().name(), state.spec().id(), DropAfterBackup.lastWriteOf(state));
         patiently(() -> ask(leader(), BACKED_UP, call));
       }
     }

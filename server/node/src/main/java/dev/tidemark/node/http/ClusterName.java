@@ -1,7 +1,6 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Headers;
-import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each cell of a service has a number of its own, and all know the first cell's and the later
  * cells' origins. So a name is a list of those, and two names mean the same service if they have
  * one in common. The first cell's number outlasts the cells that come and go, and their origins
- * outlast its restore.
+ * outlast its restore. A trial copy has the same origins, so it mixes a number of its own into
+ * them. Otherwise it took the live service's calls ({@code ClusterNameTest}).
  *
  * <p>A client whose addresses have all passed to one cluster follows it. That is right only after a
  * restore, so a name ends with the cluster's ancestor, and only kin are told it in a refusal.
@@ -48,7 +48,7 @@ public record ClusterName(String header) {
     Stream<Long> origins =
         Stream.concat(Stream.of(cells.self()), cells.all().stream().map(Cells.Member::id))
             .filter(id -> !id.isFirst())
-            .map(CellId::origin);
+            .map(id -> id.origin() ^ cells.lineage().copy());
     // A restored first cell's own list may still have the number of the cluster that it replaced.
     return cells.self().isFirst()
         ? origins

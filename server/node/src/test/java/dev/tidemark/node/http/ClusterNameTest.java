@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.core.protocol.Lineage;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -100,13 +101,40 @@ class ClusterNameTest {
     assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(421);
   }
 
+  @Test
+  void noCellOfATrialCopyTakesTheLiveServicesCalls() {
+    var east = new CellId("east", 77, 0);
+    List<ClusterName> live =
+        List.of(
+            ClusterName.of(1, cells(1, CellId.FIRST, east)),
+            ClusterName.of(2, cells(1, east, east)));
+    List<ClusterName> trial =
+        List.of(
+            ClusterName.of(3, cells(3, CellId.FIRST, east, 900)),
+            ClusterName.of(4, cells(3, east, east, 900)));
+
+    for (ClusterName each : trial) {
+      own = each;
+      assertThat(live).map(name -> writeFor(name).status()).containsOnly(421);
+      assertThat(trial).map(name -> writeFor(name).status()).containsOnly(200);
+    }
+  }
+
   private static Cells cells(long first, CellId self, CellId later) {
+    return cells(first, self, later, 0);
+  }
+
+  private static Cells cells(long first, CellId self, CellId later, long copy) {
     return new Cells(
         self,
         1,
         List.of(
             new Cells.Member(CellId.FIRST, List.of(), false, new Coordinators(first, List.of())),
-            new Cells.Member(later, List.of(), false)));
+            new Cells.Member(later, List.of(), false)),
+        List.of(),
+        List.of(),
+        0,
+        new Lineage(List.of(), List.of(), List.of(), copy));
   }
 
   private TestServer.Response writeFor(ClusterName named) {

@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.cells;
 
 import dev.tidemark.core.catalog.Breaks;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.NameGuards;
@@ -13,6 +14,7 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ForgottenCell;
 import java.util.ArrayList;
@@ -421,7 +423,18 @@ public final class Registrar {
                 List.copyOf(clashes),
                 membership.cells().homesFrom(),
                 new Lineage(
-                    membership.cells().lineage().replaced(), beside(), newcomersAmong(all)))));
+                    membership.cells().lineage().replaced(),
+                    beside(),
+                    newcomersAmong(all),
+                    copy()))));
+  }
+
+  /** A copy whose backup knew of no cell has had no list to mark. */
+  private long copy() {
+    Catalog catalog = planner.catalog();
+    Lineage lineage = membership.cells().lineage();
+    long fresh = lineage.copy() != 0 ? lineage.copy() : catalog.floor();
+    return catalog.level() < FeatureLevels.SECOND ? 0 : catalog.provenance().copyIn(lineage, fresh);
   }
 
   /** A cell's coordinators are newcomers until every other cell has a list that names them. */

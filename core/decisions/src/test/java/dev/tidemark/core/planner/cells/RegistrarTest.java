@@ -132,6 +132,29 @@ class RegistrarTest {
     assertThat(east.join(copy).membership.cells().hasReplaced(first.coordinators.group())).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyAndItsCellsAndHeirsAreMarkedUntilItTakesItsSourcesPlace(boolean isInTheBackup) {
+    if (isInTheBackup) {
+      east.join(first);
+    }
+    Group copy = copyBesideTheFirst();
+    assertThat(markOf(copy) != 0).as("before any cell has joined it").isEqualTo(isInTheBackup);
+    Group west = Group.cell("west", 9).join(copy);
+    var ofCopy = new Provenance.BackupId(copy.coordinators.group(), 1, 1);
+    List<Long> beside = copy.image().provenance().beside();
+    CatalogImage backup = copy.image().with(Provenance.ofRestore(ofCopy, beside));
+    var heir = new Group(Restore.into(Group.alone().image(), backup, 4 * BASE), 1 << 30);
+
+    assertThat(markOf(copy)).isNotZero().isEqualTo(markOf(west)).isEqualTo(markOf(heir));
+    assertThat(markOf(east.join(first))).isZero();
+    assertThat(markOf(east.join(copy))).isZero();
+  }
+
+  private static long markOf(Group group) {
+    return group.membership.cells().lineage().copy();
+  }
+
   @Test
   void aCellThatWasRestoredIntoACopyCannotDisplaceTheLiveOne() {
     east.join(first);
