@@ -40,6 +40,10 @@ final class ColumnSums {
     rows++;
   }
 
+  long rows() {
+    return rows;
+  }
+
   /** Whether a cell is the mean of several numbers that differ, with or without empty cells. */
   boolean isMean(List<String> cells, int column) {
     for (int at = column * MARKS.length(); at < (column + 1) * MARKS.length(); at++) {

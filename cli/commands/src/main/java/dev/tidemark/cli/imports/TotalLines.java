@@ -83,11 +83,11 @@ final class TotalLines {
     String id = idAt < cells.size() ? cells.get(idAt).strip() : "";
     String label = labelAt < 0 ? id : cells.get(labelAt).strip();
     Verdict verdict = judge(cells, labelAt);
-    boolean isNamed = options.totals.contains(verdict == Verdict.ROW ? id : label);
-    if (isNamed && !canBeLeftOut(cells, labelAt)) {
+    int namedAt = namedAt(cells);
+    if (namedAt >= 0 && !canBeLeftOut(cells, namedAt)) {
       throw doesNotAddUp(line, "--no-totals in place of --total");
     }
-    if (verdict == Verdict.TOTAL || isNamed) {
+    if (verdict == Verdict.TOTAL || namedAt >= 0) {
       sums.markSubtotal();
       return true;
     }
@@ -124,6 +124,16 @@ final class TotalLines {
     }
   }
 
+  /** The first cell that has a label of {@code --total}, or -1. */
+  private int namedAt(List<String> cells) {
+    for (int at = 0; at < cells.size() && !options.totals.isEmpty(); at++) {
+      if (options.totals.contains(cells.get(at).strip())) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
   private boolean canBeLeftOut(List<String> cells, int labelAt) {
     return isEmpty(cells, idAt) || (!saysHowItApplies(cells) && signsOf(cells, labelAt).addUp());
   }
@@ -149,7 +159,7 @@ final class TotalLines {
       return withUnknownLabel(cells.get(idAt), signs);
     } else if (labelAt != idAt && hasId) {
       // The id may be a count of the rows.
-      return !signs.hasWords() && signs.sumDigits() > 0 ? Verdict.UNCLEAR : Verdict.ROW;
+      return signs.sumDigits() > 0 || signs.areMeans() ? Verdict.UNCLEAR : Verdict.ROW;
     } else if (!isLabel(cells.get(labelAt))) {
       return signs.lacksWords() && signs.terms() > 0
           ? Verdict.UNCLEAR
@@ -251,7 +261,10 @@ final class TotalLines {
     return cell.chars().anyMatch(Character::isDigit);
   }
 
-  /** The id's column or else the first that is filled, if it ends in a label. Otherwise -1. */
+  /**
+   * The id's column or else the first that is filled, if it ends in a label or stands before the
+   * count and the sums of the rows. Otherwise -1.
+   */
   private int labelAt(List<String> cells) {
     if (idAt < cells.size() && endsInLabel(cells.get(idAt))) {
       return idAt;
@@ -260,7 +273,16 @@ final class TotalLines {
     while (cells.get(first).isBlank()) {
       first++;
     }
-    return first != idAt && endsInLabel(cells.get(first)) ? first : -1;
+    return first != idAt && (endsInLabel(cells.get(first)) || countsAndSums(cells, first))
+        ? first
+        : -1;
+  }
+
+  private boolean countsAndSums(List<String> cells, int labelAt) {
+    return idAt < cells.size()
+        && cells.get(idAt).strip().equals(Long.toString(sums.rows()))
+        && hasWords(cells.get(labelAt))
+        && signsOf(cells, labelAt).sumDigits() >= TELLING_DIGITS;
   }
 
   private static boolean hasLabelAsAWord(String id) {

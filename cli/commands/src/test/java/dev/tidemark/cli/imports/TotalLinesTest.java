@@ -123,6 +123,7 @@ class TotalLinesTest extends FilesTest {
         "id,title,stock/a,Oak,4/b,Ash,5/Total,,7",
         "id,stock/a,4/Total,7/b,5/Total,16",
         "id,stock,_delete/a,4,/b,5,/Total,9,true",
+        "brand,id,stock/Shell,a,4/Total,b,5/Total,2,9",
         "id,title/a,Oak/Total,Cereal"
       })
   void aRowWhoseIdIsTheNamedLabelStopsTheImport(String table) {
@@ -153,10 +154,19 @@ class TotalLinesTest extends FilesTest {
     assertThat(ids("title,id,stock/Oak,a,4/Ash,b,5/Total,,9")).containsExactly("a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Total,3,60.75,EUR", "Total,3,20.25,", "Jumlah,3,60.75,"})
+  void aTotalThatHasTheCountOfRowsAsItsIdReplacesNoRow(String total) throws IOException {
+    String table = "name,id,price,currency/Oak,1,10.25,EUR/Ash,2,20.50,EUR/Elm,3,30,EUR/" + total;
+    String label = total.substring(0, total.indexOf(','));
+
+    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 5", "--total", label);
+    assertThat(ids(table, "--total=" + label)).containsExactly("1", "2", "3");
+  }
+
   @Test
-  void aLabelLeavesOutNoRowThatHasItAsAValue() throws IOException {
-    assertThat(ids("brand,id,stock/Shell,a,4/Total,b,5/Total,2,9", "--total=Total"))
-        .containsExactly("a", "b");
+  void aNamedLabelCountsInAnyColumn() throws IOException {
+    assertThat(ids("id,title,stock/7,Oak,4/8,Ash,5/2,Semua,9", "--total=Semua")).hasSize(2);
   }
 
   @Test
