@@ -18,7 +18,7 @@ Only the last was built. The others were reasoned about.
 
 ## The design
 
-`Search` keeps its route pinned, and asks for the shards of one copy at a time. `SteppedCall` takes a call's searches in turn. `SearchSteps` sums each search's parts once they pass 16 MiB. A hybrid or grouped search runs without its rows' fields, and then looks up its page by id.
+`Search` keeps its route pinned, and asks for the shards of one copy at a time. `SteppedCall` takes a call's searches in turn. `SearchSteps` sums each search's parts once they pass 16 MiB. A hybrid or grouped search runs without its rows' fields, and then looks up its page by id. One that is sorted by keywords [follows the cursors of short pages](bugs/FIND-15.md).
 
 Every step is an ordinary search of some shards, so it needs no new message and no feature level.
 

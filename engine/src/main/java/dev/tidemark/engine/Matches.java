@@ -47,7 +47,7 @@ public record Matches(
   long heapBytes() {
     long bytes = groups == null ? 0 : groups.heapBytes();
     for (Ranked ranked : hits) {
-      bytes += HIT_BYTES + ranked.position().length + ranked.bytes();
+      bytes += HIT_BYTES + ranked.sortBytes() + ranked.bytes();
     }
     for (FacetCounts facet : facets) {
       bytes += facet.heapBytes();

@@ -24,7 +24,7 @@ public record Ordering(List<Key> keys) {
   public record Key(@Nullable Field field, boolean descending) {
     static final Key SCORE = new Key(null, true);
 
-    private boolean isKeyword() {
+    public boolean isKeyword() {
       return field != null && field.type() == FieldType.KEYWORD;
     }
 

@@ -44,8 +44,17 @@ public record Partial(
 
     /** What it counts for against the limit on a page. */
     public int bytes() {
+      return bytesOf(hit);
+    }
+
+    public static int bytesOf(Hit hit) {
       return hit.row().bytes().length
           + (hit.highlight() == null ? 0 : hit.highlight().bytes().length);
+    }
+
+    /** What it takes to rank and group it. */
+    public int sortBytes() {
+      return position.length + (group == null ? 0 : group.length);
     }
   }
 

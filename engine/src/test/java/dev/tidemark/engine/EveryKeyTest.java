@@ -21,12 +21,14 @@ import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -60,11 +62,15 @@ class EveryKeyTest extends ShelfTest {
               entry(
                   "sort",
                   "[]|[{'field':'_score'}]|[{'field':'rev','order':'desc'}]|[{'field':'price'}]"
-                      + "|[{'field':'brand'},{'field':'_score'}]|[{'field':'_score'},{'field':'rev'}]"),
+                      + "|[{'field':'brand'},{'field':'_score'}]|[{'field':'_score'},{'field':'rev'}]"
+                      + "|[{'field':'id'}]|[{'field':'id'},{'field':'_score'}]"
+                      + "|[{'field':'in_stock'},{'field':'added','order':'desc'},{'field':'id'}]"),
               entry(
                   "facets",
                   "[]|['brand','brand']|['price']|[{'field':'brand','prefix':''}]"
-                      + "|[{'field':'brand','count':'groups'}]"),
+                      + "|[{'field':'brand','count':'groups'}]"
+                      + "|[{'field':'rev','ranges':[-9223372036854775808,0,100]}]|['added','in_stock']"),
+              entry("timeout_ms", "1|120000"),
               entry("facet_size", "1|10000"),
               entry("stats", "[]|['rev','rev']|['price']"),
               entry("group_by", "'brand'"),
@@ -87,6 +93,9 @@ class EveryKeyTest extends ShelfTest {
                       .map(more -> "{'field':'look','values':[1,0,0,0]" + more + "}")
                       .collect(joining("|")))));
 
+  /** What the entry sees to, and the cursor, which {@link #check} takes from each answer. */
+  private static final Set<String> NOT_DRAWN = Set.of("cursor", "min_version", "min_change");
+
   private final Model model = new Model();
   private Slice slice;
 
@@ -94,10 +103,14 @@ class EveryKeyTest extends ShelfTest {
     return IntStream.range(0, Integer.getInteger("seeds", 2));
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void eachPairOfKeys(int seed) {
-    var random = new SplittableRandom(seed);
+  @Test
+  void noKeyIsLeftOut() {
+    assertThat(List.of(SearchRequest.class.getRecordComponents()))
+        .map(key -> key.getName().replaceAll("[A-Z]", "_$0").toLowerCase(Locale.ROOT))
+        .allMatch(key -> KEYS.containsKey(key) || NOT_DRAWN.contains(key));
+  }
+
+  private void fill(SplittableRandom random) {
     var samples = new ShopSamples(random, shelf.spec());
     for (int size : new int[] {200, 60, 3}) {
       List<Row> batch = samples.batch(size);
@@ -105,26 +118,61 @@ class EveryKeyTest extends ShelfTest {
       shelf.seal(batch);
     }
     slice = shelf.slice();
+  }
+
+  /** A search with few keys takes short cuts, which one with many seldom meets. */
+  @Test
+  void eachPairOfValuesAlone() {
+    fill(new SplittableRandom(0));
+    for (String pair : pairsOf(KEYS.keySet())) {
+      String[] keys = pair.split(" ", -1);
+      for (String first : valuesOf(keys[0])) {
+        for (String second : valuesOf(keys[1])) {
+          var _ = isAnswered(Map.of(keys[0], first, keys[1], second));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void eachPairOfKeysAmongOthers(int seed) {
+    var random = new SplittableRandom(seed);
+    fill(random);
     var unmet = pairsOf(KEYS.keySet());
     for (int n = 0; n < 1_000; n++) {
       var drawn = new TreeMap<String, String>();
-      KEYS.forEach(
-          (key, all) -> {
-            String[] values = all.split("\\|", -1);
-            if (random.nextInt(key.equals("pin") ? 10 : 3) == 0) {
-              drawn.put(key, "'%s':%s".formatted(key, values[random.nextInt(values.length)]));
-            }
-          });
-      String json = ("{" + String.join(",", drawn.values()) + "}").replace('\'', '"');
-      if (isRuledOut(drawn.keySet(), json)) {
-        assertThatThrownBy(() -> parse(json), json)
-            .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
-      } else {
-        assertThatCode(() -> check(parse(json))).as(json).doesNotThrowAnyException();
+      for (String key : KEYS.keySet()) {
+        String[] values = valuesOf(key);
+        if (random.nextInt(key.equals("pin") ? 10 : 3) == 0) {
+          drawn.put(key, values[random.nextInt(values.length)]);
+        }
+      }
+      if (isAnswered(drawn)) {
         unmet.removeAll(pairsOf(drawn.keySet()));
       }
     }
     assertThat(unmet).containsExactlyInAnyOrder("query text", "pin vector", "group_by pin");
+  }
+
+  private static String[] valuesOf(String key) {
+    return KEYS.get(key).split("\\|", -1);
+  }
+
+  /** Checks the answer, or else the refusal. */
+  private boolean isAnswered(Map<String, String> drawn) {
+    String json =
+        drawn.entrySet().stream()
+            .map(each -> "'%s':%s".formatted(each.getKey(), each.getValue()))
+            .collect(joining(",", "{", "}"))
+            .replace('\'', '"');
+    if (isRuledOut(drawn.keySet(), json)) {
+      assertThatThrownBy(() -> parse(json), json)
+          .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+      return false;
+    }
+    assertThatCode(() -> check(parse(json))).as(json).doesNotThrowAnyException();
+    return true;
   }
 
   private SearchRequest parse(String json) {
@@ -177,11 +225,32 @@ class EveryKeyTest extends ShelfTest {
       assertThat(all).isEqualTo(idsOf(expected.all()));
     }
     assertThat(idsOf(answer.hits())).as("the page").isEqualTo(pageOf(all, request, 0));
+    checkHits(request, answer.hits(), expected.all());
     if (answer.cursor() != null) {
       SearchRequest next = request.toBuilder().offset(0).cursor(answer.cursor()).build();
       assertThat(idsOf(shelf.search(slice, next).hits()))
           .as("the next page")
           .isEqualTo(pageOf(all, request, request.limit()));
+    }
+  }
+
+  private void checkHits(SearchRequest request, List<Hit> hits, List<Hit> modelled) {
+    Map<String, Row> rows = model.rows().stream().collect(toMap(Row::id, row -> row));
+    Map<String, Float> scores = modelled.stream().collect(toMap(Hit::id, Hit::score));
+    boolean bySummary =
+        (request.query() != null && !request.query().isBlank())
+            || (request.text() != null && !request.weights().isEmpty());
+    boolean unscored =
+        request.vector() != null
+            && !request.sort().isEmpty()
+            && request.sort().stream().takeWhile(key -> !key.byId()).noneMatch(Sort::byScore);
+    for (Hit hit : hits) {
+      var fields = new HashSet<>(rows.get(hit.id()).values().keySet());
+      fields.removeIf(field -> request.select() != null && !request.select().contains(field));
+      assertThat(Set.copyOf(hit.row().tree().propertyNames())).isEqualTo(fields);
+      if (!bySummary) {
+        assertThat(hit.score()).as(hit.id()).isEqualTo(unscored ? 0 : scores.get(hit.id()));
+      }
     }
   }
 

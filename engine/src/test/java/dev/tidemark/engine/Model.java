@@ -78,6 +78,10 @@ final class Model {
         order = order.thenComparingDouble(row -> -score(row, request));
         continue;
       }
+      if (sort.byId()) {
+        order = order.thenComparing(Row::id, Model::compare);
+        continue;
+      }
       Comparator<Object> rising = Model::compare;
       Comparator<Object> values = sort.order() == Sort.Order.ASC ? rising : rising.reversed();
       order =
@@ -313,7 +317,7 @@ final class Model {
     return switch (a) {
       case String s ->
           Arrays.compare(s.codePoints().toArray(), ((String) b).codePoints().toArray());
-      case Long n -> n.compareTo((Long) b);
+      case Long n -> n.compareTo(((Number) b).longValue());
       case Double n -> n.compareTo((Double) b);
       case DateValue date -> Long.compare(date.micros(), ((DateValue) b).micros());
       default -> ((Boolean) a).compareTo((Boolean) b);

@@ -156,10 +156,10 @@ final class Collector {
     TopHits.InSegment ranking = top.enter(present.segment);
     if (!query.ordering().keys().isEmpty()) {
       new OrderedWalk(matches, ranking, booster).offerBest(block);
-    } else if (matches.isUnfiltered()) {
+    } else if (matches.isUnfiltered() && booster == null) {
       byId.add(matches.rows, shards, present.dead, ranking);
     } else {
-      new OrderedWalk(matches, ranking, null).offerFirst(query.after());
+      new OrderedWalk(matches, ranking, booster).offerFirst(query.after());
     }
   }
 

@@ -43,7 +43,7 @@ record OrderedWalk(PassingRows matches, TopHits.InSegment top, @Nullable Booster
       int shard = rows.shard(row);
       int end = rows.start(shard + 1);
       row = after == null ? row : rows.firstAfter(shard, after);
-      while (row < end && (!matches.has(row) || top.offer(row, 0, 0))) {
+      while (row < end && (!matches.has(row) || top.offer(row, 0, scoreOf(row)))) {
         row++;
       }
       row = end;

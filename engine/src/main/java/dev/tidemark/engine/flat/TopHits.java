@@ -5,6 +5,7 @@ import dev.tidemark.engine.Ordering;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.search.IdListing;
+import dev.tidemark.engine.search.Merge;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +37,11 @@ final class TopHits {
       OpenSegment segment,
       int row,
       float score,
-      @Nullable BytesRef group) {}
+      @Nullable BytesRef group) {
+    int sortBytes() {
+      return position.length + (group == null ? 0 : group.length);
+    }
+  }
 
   private final SearchContext context;
   private final Query query;
@@ -44,7 +49,10 @@ final class TopHits {
   /** It falls once the ids of an {@link IdListing} have used up their bytes. */
   private int limit;
 
-  private long listedBytes;
+  /** The {@link Candidate#sortBytes} of all {@link #best}, and the most that they have come to. */
+  private long sortBytes;
+
+  private long chargedSortBytes;
   private final boolean onePerGroup;
   private final Ordering.@Nullable Parts after;
 
@@ -97,15 +105,17 @@ final class TopHits {
     return read(new ArrayList<>(both));
   }
 
-  private void boundListing(Candidate added, @Nullable Candidate removed) {
-    if (removed == null) {
-      context.heap.take(CANDIDATE_BYTES + 2L * added.position.length);
-    }
-    listedBytes += added.position.length - (removed == null ? 0 : removed.position.length);
-    while (listedBytes > IdListing.MAX_BYTES) {
-      listedBytes -= best.remove().position.length;
+  /** A candidate holds its values twice. Long ones ended nodes ({@code LongSortValuesTest}). */
+  private void charge(Candidate added, @Nullable Candidate removed) {
+    sortBytes += added.sortBytes() - (removed == null ? 0 : removed.sortBytes());
+    long grown = Math.max(0, sortBytes - chargedSortBytes);
+    chargedSortBytes += grown;
+    context.heap.take((removed == null ? CANDIDATE_BYTES : 0) + 2 * grown);
+    while (query.listsIds() && sortBytes > IdListing.MAX_BYTES) {
+      sortBytes -= best.remove().sortBytes();
       limit = best.size();
     }
+    Merge.checkSortBytes(sortBytes);
   }
 
   private List<Candidate> drain() {
@@ -329,9 +339,7 @@ final class TopHits {
       if (group != null && onePerGroup) {
         byGroup.put(group, candidate);
       }
-      if (query.listsIds()) {
-        boundListing(candidate, rival);
-      }
+      charge(candidate, rival);
       return true;
     }
 

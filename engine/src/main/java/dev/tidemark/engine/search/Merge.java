@@ -179,7 +179,13 @@ public final class Merge {
       }
     }
     ranked.sort(Ranked.ORDER);
-    return first(ranked, query.wantedUngrouped());
+    List<Ranked> best = first(ranked, query.wantedUngrouped());
+    long sortBytes = 0;
+    for (Ranked hit : best) {
+      sortBytes += hit.sortBytes();
+    }
+    checkSortBytes(sortBytes);
+    return best;
   }
 
   /** The first hit of as many groups as are wanted, and the first {@code ungrouped} of all. */
@@ -231,6 +237,21 @@ public final class Merge {
     for (Ranked hit : hits) {
       bytes += hit.bytes();
     }
+    checkRowBytes(bytes);
+  }
+
+  /** A search that has a cursor is then answered by {@link ShortPages}. */
+  public static void checkSortBytes(long bytes) {
+    if (bytes > Limits.MAX_PAGE_BYTES) {
+      throw new TidemarkException(
+          ErrorCode.TOO_LARGE,
+          "with group_by or vector, the sort values and groups of a page, with those that offset skips, take at most "
+              + Limits.MAX_PAGE_BYTES
+              + " bytes: lower offset or limit, or use keywords that are shorter");
+    }
+  }
+
+  static void checkRowBytes(long bytes) {
     if (bytes > Limits.MAX_PAGE_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,

@@ -85,7 +85,9 @@ public record Queries(CollectionSpec spec, List<Query> each) {
 
   /** Whether {@link SearchSteps} may answer them where one pass gets {@code too_large}. */
   public boolean mayFitInSteps() {
-    return each.size() > 1 || SearchSteps.ranksMoreThanItShows(each.getFirst());
+    return each.size() > 1
+        || SearchSteps.ranksMoreThanItShows(each.getFirst())
+        || ShortPages.suit(each.getFirst());
   }
 
   /** The heap that their answers take beyond the parts, which list no empty range. */

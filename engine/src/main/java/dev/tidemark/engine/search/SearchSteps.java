@@ -19,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each step brings the parts of some shards, which are summed as they pile up. A hybrid or
  * grouped search ranks more rows than it shows. So it runs without their fields first, and then
- * looks up those of its page.
+ * looks up those of its page. A search that is sorted by keywords goes in {@link ShortPages}.
  */
 public final class SearchSteps {
   private final SearchRequest given;
   private final Query whole;
   private final long mostUnsummedBytes;
   private final List<Partial> parts = new ArrayList<>();
+  private final @Nullable ShortPages pages;
   private long unsummedBytes;
   private SearchRequest request;
   private Query query;
@@ -39,8 +40,13 @@ public final class SearchSteps {
     this.given = given;
     this.mostUnsummedBytes = mostUnsummedBytes;
     this.whole = whole;
-    request = ranksFirst() ? given.toBuilder().select(List.of()).highlight(null).build() : given;
-    query = ranksFirst() ? Query.compile(whole.spec(), request) : whole;
+    pages = ShortPages.suit(whole) ? new ShortPages(given) : null;
+    if (ranksFirst()) {
+      request = given.toBuilder().select(List.of()).highlight(null).build();
+    } else {
+      request = pages == null ? given : pages.first();
+    }
+    query = ranksFirst() || pages != null ? Query.compile(whole.spec(), request) : whole;
     missing = query.shards();
   }
 
@@ -85,6 +91,10 @@ public final class SearchSteps {
       return null;
     }
     SearchResponse merged = query.merge(version, through, parts);
+    if (pages != null) {
+      SearchRequest following = pages.add(merged);
+      return following == null ? pages.answer() : goOnWith(following);
+    }
     if (ranked != null) {
       return withRows(ranked, merged.hits());
     }
@@ -92,7 +102,11 @@ public final class SearchSteps {
       return merged;
     }
     ranked = merged;
-    request = lookUp(merged.hits().stream().map(Hit::id).toList());
+    return goOnWith(lookUp(merged.hits().stream().map(Hit::id).toList()));
+  }
+
+  private @Nullable SearchResponse goOnWith(SearchRequest next) {
+    request = next;
     startRound(Query.compile(whole.spec(), request).loosened(query.loosening()));
     return null;
   }
