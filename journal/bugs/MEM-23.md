@@ -1,6 +1,4 @@
-# A rollback needs room for rows that its checkpoint had replaced
-
-**Open.** It is a refusal, and nothing is lost.
+# MEM-23: a rollback needed room for rows that its checkpoint had replaced
 
 **Found by** a model that tested the core with recorded histories.
 
@@ -8,6 +6,10 @@
 
 **Cause.** A checkpoint keeps the segments of its moment, with their hidden rows, and nothing compacts one.
 
-**Why it is open.** It was found just before the release, and no fix was built. The rollback could stage the whole checkpoint, have workers rewrite that in the store as they do a draft that lacks room, and then serve the rewritten segments. But a rollback is a record that names a checkpoint, so that takes a new record in the log, or a publish, which treats revisions and positions otherwise. Either changes the one command that undoes a mistake, and a fault there would lose rows.
+**Fix.** A rollback that lacks room stages the whole checkpoint. Workers rewrite that in the store, as they do any draft that lacks room. Once it fits and is loaded, a repeat of the call publishes the stage. The checkpoint itself is not changed.
 
-**Test.** `SwitchesTest.itNeedsNoneForRowsThatItsCheckpointHadReplaced` is expected to fail. The test before it is the same with a compacted checkpoint, and passes.
+We had expected this to need a new record. It does not: a stage has no fork to carry anything over from, so its publish takes the rows and positions just as a rollback does. A rollback that keeps the writes behind a blocked switch already went that way. Rewriting the checkpoint in place was passed over, since a fault in that would damage the only copy of those rows.
+
+**Cost.** A refused rollback has workers write a copy of its checkpoint, even if that will not fit either. The copy goes a minute after the last call.
+
+**Test.** `SwitchesTest.itNeedsNoneForRowsThatItsCheckpointHadReplaced`, which was expected to fail. The simulator now compares such a stage's versions with the checkpoint's rows.

@@ -8,6 +8,6 @@
 
 **Fix.** A sleeper that cannot wake is switched where it lies. A worker reads the draft or checkpoint from the store and opens it, in place of the nodes, as it does for a sleeper's compactions. The switch is refused unless the new rows can wake.
 
-**Cost.** Such a publish has no row counts in its reply, and `min_rows_share` goes by the rows that were written. An own engine's sleeper must still wake first, since only that engine can check its files.
+**Cost.** Such a publish has no row counts in its reply, and [waits for a rewrite](MEM-31.md) of its draft. An own engine's sleeper must still wake first, since only that engine can check its files.
 
 **Tests.** `SleepTest.aSleeperThatNoLongerFitsCanBeReplacedByADraftThatDoes`, which was expected to fail, and the rollback before it.

@@ -7,6 +7,7 @@ package dev.tidemark.model;
 public final class DraftName {
   private static final char SLASH = '/';
   private static final char STAGE = '@';
+  private static final String PUBLISHED = "+";
 
   private DraftName() {}
 
@@ -17,6 +18,16 @@ public final class DraftName {
   /** Of the draft that loads a checkpoint for a rollback. No user can give such a name either. */
   public static String stage(String collection, String checkpoint, long through) {
     return of(collection, checkpoint + STAGE + through);
+  }
+
+  /** Of a stage that is published as it then is, so that it may be written to and rewritten. */
+  public static String publishedStage(String collection, String checkpoint, long through) {
+    return stage(collection, checkpoint, through) + PUBLISHED;
+  }
+
+  /** Whether it is a stage that only shows that a checkpoint's own files can be loaded. */
+  public static boolean isFixedStage(String name) {
+    return isStage(name) && !name.endsWith(PUBLISHED);
   }
 
   public static boolean isStage(String name) {

@@ -224,7 +224,7 @@ final class History {
       case CatalogRecord.Drafted r -> draft(state(r.spec().name()), r.fromCurrent());
       case CatalogRecord.Followed r -> follow(state(r.collection()), 1);
       case CatalogRecord.FollowedTail r -> followAll(state(r.collection()));
-      case CatalogRecord.Staged r -> create(state(r.name()));
+      case CatalogRecord.Staged r -> stage(state(r.name()), r.checkpoint());
       case CatalogRecord.Carried r -> carry(state(r.collection()), r);
       case CatalogRecord.Skipped r -> skip(state(r.collection()), waited);
       case CatalogRecord.Lifted r -> lift(state(r.collection()));
@@ -262,6 +262,16 @@ final class History {
     truths.put(state.spec().id(), truth);
     names.put(state.spec().id(), state.spec().name());
     checkNewest(state);
+  }
+
+  private void stage(CollectionState stage, String checkpoint) {
+    create(stage);
+    Truth owner = truth(state(DraftName.owner(stage.spec().name())).spec());
+    truth(stage.spec())
+        .replace(
+            stage.counters().change(),
+            stage.newestSpec().shards(),
+            Objects.requireNonNull(owner.checkpoints.get(checkpoint)).values());
   }
 
   private void save(CollectionState state, Change change) {
@@ -414,6 +424,11 @@ final class History {
 
   private void publish(CollectionState state, CollectionState draft, boolean discards) {
     Truth its = truth(draft.spec());
+    if (DraftName.isStage(draft.spec().name())) {
+      replace(state, its.latest);
+      sim.tally.rollbacks++;
+      return;
+    }
     if (!discards && (!its.owed.isEmpty() || its.beganIn != truth(state.spec()).edition)) {
       throw new Violation(
           Kind.LOST_DATA, draft.spec().name() + " was published over a change that it never saw");
@@ -445,7 +460,7 @@ final class History {
       throw new Violation(Kind.WENT_BACKWARDS, name + " went to version " + version.number());
     }
     issued.put(name, version.number());
-    if (DraftName.isStage(name)) {
+    if (DraftName.isFixedStage(name)) {
       return; // It has only some of a checkpoint's segments, and nobody searches it.
     }
     List<TailEntry> overtaken =

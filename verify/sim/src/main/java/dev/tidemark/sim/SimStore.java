@@ -18,6 +18,9 @@ final class SimStore {
   /** The files of a state that the archive keeps, which no job is told to delete. */
   final Set<String> kept = new HashSet<>();
 
+  /** What workers can still build from once it has been lost. */
+  final Set<StoredObject> cachedByWorkers = new HashSet<>();
+
   /** The changes whose uploads it acknowledges and does not keep. */
   Predicate<Change> swallows = _ -> false;
 

@@ -189,7 +189,7 @@ final class SimWorker extends Peer {
 
   private boolean canRead(ToPeer.Work work, List<Content> contents) {
     for (Content content : contents) {
-      if (!sim.store.has(content.rows())) {
+      if (!sim.store.has(content.rows()) && !sim.store.cachedByWorkers.contains(content.rows())) {
         end(work, "an input is missing", content.rows());
         return false;
       }

@@ -386,6 +386,39 @@ class SleepTest extends Script {
   }
 
   @Test
+  void butNotByOneThatHasMostlyRepeats() {
+    cluster(1, 100 * MB);
+    sleeper(SHOP, 0);
+    saved(write(SHOP, IntStream.range(0, 30), 2 * MB));
+    sim.nodes.getFirst().restartWith(40 * MB);
+    run(10 * SECOND);
+    steer(new Call.CreateDraft(SHOP, "shop/new", null, false, false));
+    saved(write("shop/new", IntStream.range(0, 25), MB));
+    run(10 * SECOND);
+    saved(write("shop/new", IntStream.range(0, 5), MB));
+
+    assertThatThrownBy(() -> steer(new Call.Publish(SHOP, "shop/new", null, 0.45, false, true)))
+        .hasMessageContaining("the draft has 25000 rows");
+  }
+
+  @Test
+  void aRollbackOfSuchASleeperSavesNoFileThatOnlyAWorkerHadLeft() {
+    cluster(1, 100 * MB);
+    sleeper(SHOP, 5);
+    steer(new Call.SetCheckpoint(SHOP, "lost", true));
+    StoredObject rows = sim.state(SHOP).current().rowPieces().getLast().content().rows();
+    saved(write(SHOP, IntStream.range(0, 60), MB));
+    run(10 * SECOND);
+    sim.nodes.getFirst().restartWith(40 * MB);
+    run(10 * SECOND);
+    sim.store.lose(rows);
+    sim.store.cachedByWorkers.add(rows);
+
+    assertThatThrownBy(() -> steer(new Call.Rollback(SHOP, "lost")))
+        .hasMessageContaining("has lost");
+  }
+
+  @Test
   void aWakeOutlastsTheLossOfItsNodesAndOfTheLeader() {
     cluster(4, 100 * MB);
     sleeper(SHOP, 20);

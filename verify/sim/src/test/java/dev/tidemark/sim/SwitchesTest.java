@@ -420,7 +420,6 @@ class SwitchesTest {
   }
 
   @Test
-  @KnownBug(id = "MEM-23", fails = "the rollbacks in two minutes")
   void itNeedsNoneForRowsThatItsCheckpointHadReplaced() {
     assertThat(rollbacksToRowsThatWereWrittenTwice(false))
         .as("the rollbacks in two minutes")

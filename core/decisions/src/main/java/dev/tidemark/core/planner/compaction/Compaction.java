@@ -465,13 +465,11 @@ public final class Compaction {
   }
 
   /**
-   * It is not if its own pipeline compacts it, or while its rows are all being replaced. Nor is it
-   * before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}).
+   * It is not before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}).
    */
   private boolean isCompactedHere() {
     CollectionState state = collection.state();
-    return !state.spec().opaque()
-        && state.opening() == null
+    return collection.mayBeRewritten()
         && (collection.isAsleep()
             ? !planner.nodes().isEmpty()
             : !state.placement().serving().isEmpty());

@@ -61,6 +61,21 @@ record PublishChecks(
         why + "; make the draft again, or publish it with discard_changes if that loss is meant");
   }
 
+  /**
+   * No node counts the rows of a sleeping draft, and its lines may be repeats, patches and deletes.
+   * So it is rewritten before its share is judged, which this orders ({@code SleepTest}).
+   */
+  boolean awaitsRewrite() {
+    CollectionState state = draft.state();
+    if (!draft.replicas().isAsleep() || Objects.equals(call.minRowsShare(), 0.0)) {
+      return false;
+    }
+    long lastOwn = Objects.requireNonNull(state.draft()).lastOwn();
+    return state.counters().orderedAt() < lastOwn
+        ? draft.unloaded().shrink()
+        : draft.unloaded().isShrinking();
+  }
+
   /** Refuses what looks like a feed that was cut short. */
   void checkShare() {
     boolean opaque = draft.state().spec().opaque();

@@ -122,7 +122,7 @@ final class Publishes {
         "the draft",
         "its status, or its collection's, says which change to withdraw or replace");
     Waiting.Seal oldest = conversions.oldest().orElse(null);
-    if (prepared && Drafts.isServed(draft)) {
+    if (prepared && !checks.awaitsRewrite() && Drafts.isServed(draft)) {
       checks.checkRights();
       boolean late = now >= waiting.deadline;
       if (late || !isBeingCounted(checks.collection())) {

@@ -23,8 +23,15 @@ import java.util.function.Consumer;
  * is saved only once the nodes hold them. What they lack is loaded as a draft that no user can
  * name, a <em>stage</em>, while the collection goes on as it was.
  *
- * <p>What a rollback replaces stays in a checkpoint. That of {@link CollectionState#stranded}
- * writes could never be served, so the stage takes those on top, and is published.
+ * <p>What is saved is always what the stage holds. Usually that is the checkpoint's own files, and
+ * such a stage is never rewritten. In two cases the stage changes, and is published:
+ *
+ * <ul>
+ *   <li>A checkpoint that lacks room may be mostly rows that its later segments hide. Workers
+ *       rewrite it in the store, as they do any draft that lacks room.
+ *   <li>What a rollback replaces stays in a checkpoint. That of {@link CollectionState#stranded}
+ *       writes could never be served, so the stage takes those on top.
+ * </ul>
  */
 final class Rollbacks {
   private final PlannerState planner;
@@ -59,24 +66,40 @@ final class Rollbacks {
     }
     boolean keeps = !state.stranded().isEmpty() && rows.through() <= state.newestSpec().edition();
     long through = keeps ? state.counters().seal() : rows.through();
-    String name = DraftName.stage(collection.name(), checkpoint, through);
     if (keeps && state.spec().opaque() && !rows.spec().readsSegmentsOf(state.newestSpec())) {
       throw wouldStrand("they were built for other shards");
     }
+    String name =
+        keeps
+            ? DraftName.publishedStage(collection.name(), checkpoint, through)
+            : DraftName.stage(collection.name(), checkpoint, through);
+    TidemarkException lack = null;
     if (runtimes.find(name).isEmpty()) {
-      collection.writes().admitEdition(rows, null);
-      ReplicaSet replicas = collection.replicas();
-      boolean served = replicas.isCoveredBy(replicas.inSync());
-      if (served && !keeps && rows.storedBeyond(state.current()).isEmpty()) {
-        return save(collection, checkpoint, rows);
+      try {
+        collection.writes().admitEdition(rows, null);
+        ReplicaSet replicas = collection.replicas();
+        boolean served = replicas.isCoveredBy(replicas.inSync());
+        if (served && !keeps && rows.storedBeyond(state.current()).isEmpty()) {
+          return save(collection, checkpoint, rows);
+        }
+        begin(new CatalogRecord.Staged(name, checkpoint, !served || keeps, keeps));
+      } catch (TidemarkException refusal) {
+        if (refusal.code() != ErrorCode.NO_ROOM || !mayShrink(rows)) {
+          throw refusal;
+        }
+        name = DraftName.publishedStage(collection.name(), checkpoint, through);
+        if (runtimes.find(name).isEmpty()) {
+          begin(new CatalogRecord.Staged(name, checkpoint, true, keeps));
+        }
+        lack = refusal;
       }
-      planner.record(new CatalogRecord.Staged(name, checkpoint, !served || keeps, keeps));
-      runtimes.add(name).replicas().wake();
     }
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
-    Drafts.requireRoom(collection, stage);
     requireIntact(stage, rows);
+    if (lack == null) {
+      Drafts.requireRoom(collection, stage);
+    }
     if (keeps
         && state.stranded().stream().anyMatch(it -> stage.losses().isGone(it.content().rows()))) {
       throw wouldStrand("the store has lost a file of theirs");
@@ -89,11 +112,28 @@ final class Rollbacks {
     }
     if (Drafts.isServed(stage)) {
       OptionalLong change =
-          keeps ? publish(collection, stage, checkpoint) : save(collection, checkpoint, rows);
+          DraftName.isFixedStage(name)
+              ? save(collection, checkpoint, rows)
+              : publish(collection, stage, checkpoint);
       drop.accept(stage);
       return change;
     }
+    if (lack != null) {
+      throw lack;
+    }
     return notYet(waiting, "the nodes are still loading checkpoint " + checkpoint);
+  }
+
+  /** Whether some of its segments may hide rows of others. */
+  private static boolean mayShrink(SavedRows rows) {
+    return !rows.spec().opaque() && rows.pieces().stream().filter(it -> !it.isSummary()).count() > 1;
+  }
+
+  private void begin(CatalogRecord.Staged staged) {
+    planner.record(staged);
+    CollectionRuntime stage = runtimes.add(staged.name());
+    stage.replicas().wake();
+    keep(stage);
   }
 
   private OptionalLong notYet(Pending waiting, String why) {

@@ -239,8 +239,7 @@ public final class Unloaded {
   }
 
   private boolean mayRewrite() {
-    CollectionState state = collection.state();
-    return !state.spec().opaque() && state.opening() == null && !isShrinking();
+    return collection.mayBeRewritten() && !isShrinking();
   }
 
   private boolean hasMuchUnseen(Cause cause) {

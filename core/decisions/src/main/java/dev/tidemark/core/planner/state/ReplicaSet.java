@@ -293,6 +293,14 @@ public final class ReplicaSet {
     return allShards;
   }
 
+  /**
+   * Whether the cluster may rewrite its segments. It may not if its own pipeline does, while its
+   * rows are all being replaced, or in a stage that has to vouch for a checkpoint's very files.
+   */
+  public boolean mayBeRewritten() {
+    return !state().spec().opaque() && state().opening() == null && !DraftName.isFixedStage(name());
+  }
+
   public boolean isDraft() {
     return state.draft() != null;
   }
