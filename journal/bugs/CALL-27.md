@@ -11,3 +11,7 @@
 **Cost.** A draft's write whose hang-up is late can again be saved after a newer write of the collection. In a copy that follows, it then lies on top, as any later write of that draft does. The collection's own rows change only at a publish.
 
 **Test.** `PlainWriteOrderTest.aDraftsWriteHoldsUpNeitherItsCollectionNorAnotherDraft`, which got 429 without the fix.
+
+## A bad body could end the node
+
+The same tester found a second fault of that fix, also of rank 2. To compare ids, the node read bodies that nobody had checked, with a parser that keeps every key of an object. One object of a million keys took twelve times its 12 MB, and two of them ended a node of the manual's size. `RevisedDeletes` read such bodies in the same way. Both now keep no keys, and the worker still refuses repeated ones. `LineIdsTest` reads that body on a small heap.

@@ -52,6 +52,13 @@ public final class Json {
           .build();
 
   /**
+   * For a pass over the lines of a write that nobody has checked yet. To find repeated keys, a
+   * parser keeps all of an object's, and one object of a million took twelve times its size.
+   */
+  public static final JsonMapper UNCHECKED_LINES =
+      MAPPER.rebuild().disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  /**
    * Reads replies, passing over keys that a later release may add. An engine's result may be any
    * JSON, so the limits that guard against a request do not apply.
    */

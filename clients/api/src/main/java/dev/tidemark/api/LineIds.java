@@ -11,7 +11,7 @@ public final class LineIds {
 
   /** Hands over each line's id, and says whether all lines could be read. */
   public static boolean read(byte[] jsonLines, Consumer<String> ids) {
-    try (JsonParser lines = Json.MAPPER.createParser(jsonLines)) {
+    try (JsonParser lines = Json.UNCHECKED_LINES.createParser(jsonLines)) {
       while (lines.nextToken() == JsonToken.START_OBJECT) {
         for (String key = lines.nextName(); key != null; key = lines.nextName()) {
           if (lines.nextToken() == JsonToken.VALUE_STRING && key.equals("id")) {

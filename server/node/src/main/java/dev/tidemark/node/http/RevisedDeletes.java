@@ -45,7 +45,7 @@ record RevisedDeletes(HttpService service) {
   }
 
   private static final ObjectReader LINES =
-      Json.MAPPER
+      Json.UNCHECKED_LINES
           .readerFor(Line.class)
           .without(
               DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,

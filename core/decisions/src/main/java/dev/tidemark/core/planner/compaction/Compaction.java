@@ -464,9 +464,7 @@ public final class Compaction {
     return !isCompactedHere() || (last != null && answered && isOfPresentSegments(last));
   }
 
-  /**
-   * It is not before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}).
-   */
+  /** It is not before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}). */
   private boolean isCompactedHere() {
     CollectionState state = collection.state();
     return collection.mayBeRewritten()

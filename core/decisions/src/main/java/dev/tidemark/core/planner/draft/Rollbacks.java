@@ -126,7 +126,8 @@ final class Rollbacks {
 
   /** Whether some of its segments may hide rows of others. */
   private static boolean mayShrink(SavedRows rows) {
-    return !rows.spec().opaque() && rows.pieces().stream().filter(it -> !it.isSummary()).count() > 1;
+    return !rows.spec().opaque()
+        && rows.pieces().stream().filter(it -> !it.isSummary()).count() > 1;
   }
 
   private void begin(CatalogRecord.Staged staged) {
