@@ -8,8 +8,10 @@
 
 **Fix.** No version has a longer tail on a base than was in service when that base was superseded. So a copy keeps only that much for it. What it has built there is a cache, and goes once no search has read it for a second, or for a tick on a full node. With the first part alone, the tighter of the two reproductions still waited 19.5 s, and with both 0.2 s in one run and 6.2 s in another, in which the node still filled up.
 
-**Cost.** A late search of a superseded base may have to build its tail again. The lines that such a base keeps are bounded by one tail, and are still not in the planner's ledger.
+**Cost.** A late search of a superseded base may have to build its tail again.
 
-**Tests.** `LocalTailTest`.
+**The rest.** The planner gave a flushed tail's room to new writes while a pinned base still held its lines, so on a nearly full node saved writes waited until the pin expired. A node now reports those lines, and the ledger counts them as held. No compaction or seal is loaded into their room. A small write that would need it waits unsaved for 2 s, and then gets `backlog`. Deletes are still taken.
 
-**What is still open.** The planner gives a flushed tail's room to new writes while a pinned base still holds its lines. On a nearly full node those writes wait until the pin expires. `LocalTailTest.alsoIfTheOnlyRoomIsWhatTheFlushHasFreed` is expected to fail. It shows the node's side, and the wait of 6.2 s was not traced to it. What is left to try is to charge those lines until their base is released.
+Dropping those lines would spare that refusal, but would free what an admitted search may read. Moving them to disk would not end it, since the same pin holds replaced segments too. The wait of 6.2 s was not traced to this cause.
+
+**Tests.** `LocalTailTest` and `TailRoomTest`. The expected failure asked a node to serve an entry in room that it did not have. It now asks for the report, and `noSmallWriteIsSavedIntoRoomThatPinnedLinesHold` checks that no such entry is saved.

@@ -59,6 +59,9 @@ final class HeldEntries {
   /** The last is the one that grows. */
   private final List<Run> runs = new ArrayList<>(0);
 
+  /** What the entries take that every base but the superseded ones has in its segments. */
+  private long pinned;
+
   HeldEntries(ResidentLedger ledger) {
     this.ledger = ledger;
   }
@@ -107,6 +110,25 @@ final class HeldEntries {
     if (bases.size() > 1 && !runs.isEmpty()) {
       dropBetween(bases);
     }
+    long flushed = Long.MAX_VALUE;
+    for (PinnedSnapshot<?> base : bases) {
+      if (base.purpose != Purpose.SUPERSEDED) {
+        flushed = Math.min(flushed, base.version.tail().flushed());
+      }
+    }
+    long bytes = 0;
+    for (Run run : bases.isEmpty() ? List.<Run>of() : runs) {
+      bytes +=
+          run.received <= flushed
+              ? run.entries.heapBytes()
+              : heapBytes(run.entries.between(0, flushed));
+    }
+    setPinned(bytes);
+  }
+
+  private void setPinned(long bytes) {
+    ledger.countPinnedLines(bytes - pinned);
+    pinned = bytes;
   }
 
   /**
@@ -142,6 +164,7 @@ final class HeldEntries {
   void clear() {
     runs.forEach(run -> ledger.releaseLines(run.charged));
     runs.clear();
+    setPinned(0);
   }
 
   /** Brings the charges up to date, as far as there is room. */

@@ -43,6 +43,7 @@ final class ResidentLedger {
   /** The charges of the loads and objects, and of patched rows that opens are still building. */
   private final AtomicLong charged = new AtomicLong();
 
+  private long pinnedLineBytes;
   private long serial;
   private long nowMs;
   private long watchedAtMs;
@@ -93,6 +94,15 @@ final class ResidentLedger {
 
   long lineBytes() {
     return total.lineBytes;
+  }
+
+  /** The part of {@link #lineBytes} that only superseded versions need. */
+  long pinnedLineBytes() {
+    return pinnedLineBytes;
+  }
+
+  void countPinnedLines(long bytes) {
+    pinnedLineBytes += bytes;
   }
 
   void releaseLines(long bytes) {

@@ -476,7 +476,8 @@ public final class ViewKeeper<S> {
         heat.takeIfDue(collections.values(), nowMs),
         warming,
         !caughtUp,
-        phase);
+        phase,
+        ledger.pinnedLineBytes());
   }
 
   /**

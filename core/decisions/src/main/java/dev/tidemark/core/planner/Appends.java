@@ -85,7 +85,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
           runtime,
           "small writes reach the nodes of "
               + runtime.name()
-              + " faster than they can be stored; send fewer, or add workers or memory");
+              + " faster than they can be stored and freed; send fewer, or add workers or memory");
     }
     if (!runtime.gate().admit(call.write().key(), entry, Intake.of(call))) {
       throw sealInstead();

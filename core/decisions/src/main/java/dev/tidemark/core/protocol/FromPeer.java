@@ -35,6 +35,8 @@ public sealed interface FromPeer {
    *     searches took here, leaving out idle ones. It comes sooner from a node that is hot.
    * @param warming whether it is still compiling the code that its work runs on
    * @param catchingUp whether it has yet to load the copies that it was given when it started
+   * @param pinnedLineBytes what the lines of flushed tail entries take, which only a superseded
+   *     version still needs
    */
   record Report(
       Session session,
@@ -47,7 +49,8 @@ public sealed interface FromPeer {
       @Nullable Map<String, Long> heat,
       boolean warming,
       boolean catchingUp,
-      Phase phase)
+      Phase phase,
+      long pinnedLineBytes)
       implements FromPeer {
     /** A node is hot when searches use this share of its cores. */
     public static final double HOT_SHARE = 0.4;
@@ -75,7 +78,8 @@ public sealed interface FromPeer {
           heat,
           warming,
           catchingUp,
-          Phase.SERVING);
+          Phase.SERVING,
+          0);
     }
   }
 

@@ -9,7 +9,6 @@ import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.protocol.VersionDelta;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Served;
@@ -171,12 +170,16 @@ class LocalTailTest {
   }
 
   @Test
-  @KnownBug(id = "ROOM-5", fails = "the readable length")
-  void alsoIfTheOnlyRoomIsWhatTheFlushHasFreed() {
-    assertThat(readableBesideAPinnedMegabyte(1 << 20)).as("the readable length").isEqualTo(6);
+  void theRoomThatAFlushHasFreedIsReportedAsTakenUntilItsPinEnds() {
+    readableBesideAPinnedMegabyte(3 << 19);
+    assertThat(node.report().pinnedLineBytes()).isBetween(1L << 20, (1L << 20) + 999);
+
+    node.assign(Script.version(5, "a").with(TailSpan.at(4)), null);
+
+    assertThat(node.report().pinnedLineBytes()).isZero();
   }
 
-  /** The planner counts {@code room} as free, since it charges no entry that has been flushed. */
+  /** The node has {@code room}, of which the flushed entries take a megabyte. */
   private long readableBesideAPinnedMegabyte(long room) {
     node.opened();
     receiveEntry(2, 4, 1 << 20);

@@ -56,6 +56,7 @@ final class FakeNode {
   boolean warming;
   String troubled = "shop";
   long patchedBytes;
+  long pinnedLineBytes;
 
   /** What it has built from patches for each other collection, while it holds that. */
   long patchedElsewhere;
@@ -164,7 +165,9 @@ final class FakeNode {
         0,
         heat,
         warming,
-        false);
+        false,
+        FromPeer.Phase.SERVING,
+        pinnedLineBytes);
   }
 
   private boolean isOpen(Assignment held, SliceId slice) {

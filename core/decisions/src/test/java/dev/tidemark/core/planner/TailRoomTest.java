@@ -11,11 +11,13 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** How tails and tiny segments share what a nearly full node has left. */
@@ -60,6 +62,43 @@ class TailRoomTest {
         .singleElement()
         .extracting(Job.Flush::merge)
         .isNull();
+  }
+
+  @Test
+  void noSmallWriteIsSavedIntoRoomThatPinnedLinesHold() {
+    fillTo(95);
+    FakeNode node = rig.nodes.get("n1");
+    node.pinnedLineBytes =
+        500 * MB - rig.status("shop").bytes() - rig.status("other").bytes() - 70_000;
+    rig.report(node);
+    CollectionSpec spec = rig.state("shop").spec();
+    var lines = new ShardLines(0, new byte[1_000], 1, 0, 0, 0);
+
+    assertThatThrownBy(
+            () -> IntStream.range(0, 4).forEach(_ -> rig.call(append(spec, lines), 3_000)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+    assertThat(rig.state("shop").tail().entries()).hasSize(3);
+    rig.call(append(spec, new ShardLines(0, new byte[100], 1, 1, 0, 0)));
+
+    node.pinnedLineBytes = 0;
+    rig.report(node);
+    rig.call(append(spec, lines));
+  }
+
+  @Test
+  void norIsALargeOneLoadedIntoIt() {
+    fillTo(90);
+    FakeNode node = rig.nodes.get("n1");
+    node.pinnedLineBytes = 50 * MB;
+    rig.report(node);
+
+    rig.write("shop", 8 * MB);
+    assertThat(rig.state("shop").waiting()).hasSize(1);
+
+    node.pinnedLineBytes = 0;
+    rig.report(node);
+    rig.pass(500);
+    assertThat(rig.state("shop").waiting()).isEmpty();
   }
 
   @Test

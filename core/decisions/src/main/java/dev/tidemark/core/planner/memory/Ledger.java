@@ -379,17 +379,25 @@ public final class Ledger {
   }
 
   /** Whether its tails take more than the headroom, and flushes are getting through. */
-  boolean isFreeingTails() {
+  private boolean isFreeingTails() {
     return planner.now() < tailsFlowUntil && total.tail() > step() && WriteAdmission.counts(node);
   }
 
-  /** Whether some slight write would have to wait for those flushes. */
+  /** Whether some slight write would have to wait for tails to be freed. */
   public boolean isFullOfTails() {
-    return isFreeingTails() && roomBelowHeadroom() < step() / TailAdmission.SLIGHT_PER_STEP;
+    return roomBesideTails() < step() / TailAdmission.SLIGHT_PER_STEP;
   }
 
-  long roomBelowHeadroom() {
-    return room(Line.ROWS, 0) - step();
+  /**
+   * What slight writes may take before they must wait for tails to be freed: by flushes that are
+   * under way, or with the old versions that still have their lines. While a dead node pinned such
+   * a version, writes were saved into its room and waited for 20 s ({@code TailRoomTest}).
+   */
+  long roomBesideTails() {
+    long besideFlushes = isFreeingTails() ? room(Line.ROWS, 0) - step() : Long.MAX_VALUE;
+    return node.pinnedLineBytes() == 0
+        ? besideFlushes
+        : Math.min(besideFlushes, free() - Math.max(0, total.firm() - staying()));
   }
 
   public boolean hasCrampedTails() {
@@ -398,7 +406,7 @@ public final class Ledger {
 
   /** What could be loaded at this moment. */
   private long free() {
-    return capacity() - total.held();
+    return capacity() - total.held() - node.pinnedLineBytes();
   }
 
   /** Has a claim wait here. Optional ones go if they are in its way, and waste if it is blocked. */

@@ -67,17 +67,16 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
   }
 
   /**
-   * Whether an entry lacks ample room only because of tails, which flushes are freeing. Its writer
-   * should then wait. In the headroom it would set off moves, and rewrites that free next to
-   * nothing.
+   * Whether an entry lacks ample room only because of tails that are being freed. Its writer should
+   * then wait. In the headroom it would set off moves, and rewrites that free next to nothing.
    */
   public boolean awaitsFlushes(TailEntry entry) {
     for (ReplicaState replica : collection.replicas()) {
       Ledger ledger = ledgers.of(replica.node());
-      if (ledger.isFreeingTails() && replica.share().optional() == 0) {
+      long room = ledger.roomBesideTails();
+      if (room < ledger.step() && replica.share().optional() == 0) {
         long charge = footprint.tail().added(entry, replica.placedShards());
-        if (charge > Math.max(0, ledger.roomBelowHeadroom())
-            && SLIGHT_PER_STEP * charge <= ledger.step()) {
+        if (charge > Math.max(0, room) && SLIGHT_PER_STEP * charge <= ledger.step()) {
           return true;
         }
       }

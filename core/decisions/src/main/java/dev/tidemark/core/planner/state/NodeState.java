@@ -20,6 +20,7 @@ public final class NodeState {
   private Registration registration;
   private long budgetBytes;
   private long failedFreeBytes;
+  private long pinnedLineBytes;
   private Presence presence = Presence.UNHEARD;
   private long heardAt;
   private long applied = -1;
@@ -68,6 +69,7 @@ public final class NodeState {
       }
     }
     failedFreeBytes = memory.failedFreeBytes();
+    pinnedLineBytes = report.pinnedLineBytes();
     if (report.heat() != null) {
       heat = report.heat();
       load = heat.keySet().stream().mapToDouble(this::loadOf).sum();
@@ -171,6 +173,11 @@ public final class NodeState {
   /** The last command of its session that its reports reflect. */
   public long applied() {
     return applied;
+  }
+
+  /** As in {@link FromPeer.Report}. A node that is down has none. */
+  public long pinnedLineBytes() {
+    return isLive() ? pinnedLineBytes : 0;
   }
 
   public Memory memory() {
