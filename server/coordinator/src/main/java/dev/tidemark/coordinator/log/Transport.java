@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.log;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
@@ -79,6 +80,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Map<RaftPeerId, Appender> appenders = new ConcurrentHashMap<>();
 
   private volatile Optional<RaftPeerId> heir = Optional.empty();
+  private volatile @Nullable RaftServer server;
 
   Transport(
       Roster roster,
@@ -133,6 +135,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!request.getPreVote()) {
+      ForcedElection.requirePreVoteOfNextRound(
+          Objects.requireNonNull(server).getDivision(ReplicatedLog.GROUP));
+    }
     checkVote(gate, request);
     if (diskHangs.getAsBoolean()) {
       throw new IOException("a member that cannot write does not stand for election");
@@ -237,14 +243,15 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   @Override
   public LogAppender newLogAppender(
-      RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    var appender = new Appender(server, leader, follower, this);
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    var appender = new Appender(division, leader, follower, this);
     appenders.put(follower.getId(), appender);
     return appender;
   }
 
   @Override
-  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+  public RaftServerRpc newRaftServerRpc(RaftServer owner) {
+    server = owner;
     return this;
   }
 

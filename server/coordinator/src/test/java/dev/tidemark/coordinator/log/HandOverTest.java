@@ -9,7 +9,6 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.RejoinGuard;
 import dev.tidemark.coordinator.group.SkipOrders;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Reach;
 import java.io.IOException;
@@ -166,7 +165,6 @@ class HandOverTest {
   }
 
   @Test
-  @KnownBug(id = "UPGRADE-5", fails = "the heir has passed the group's term", race = true)
   void norDoesOneThatIsCutOffOnlyAsItAsksForVotes() throws IOException {
     try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
       String old = settle(group);
