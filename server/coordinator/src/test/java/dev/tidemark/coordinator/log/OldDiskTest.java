@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator.log;
 
+import dev.tidemark.known.KnownBug;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -55,6 +58,25 @@ class OldDiskTest {
       group.assertNobodyLeads();
       assertThat(group.get(b).log.poller().condition()).contains("held", a + "=");
       (wiped ? group.startAllWithOperator() : group.startAll()).assertNothingLost();
+    }
+  }
+
+  /** To the two that can talk, this is the case above, in which they must elect nobody. */
+  @Test
+  @KnownBug(id = "LOAD-6", fails = "the other two elect a leader")
+  void aSilentLeaderIsReplacedThoughAnotherMemberIsStarting() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.assertNothingLost();
+      String leader = group.leader();
+      String starting = group.others(leader).getFirst();
+      group.stop(starting);
+      group.faults(leader, Set.of("*"), Set.of("*"));
+      group.start(starting);
+
+      await("the other two elect a leader")
+          .atMost(Duration.ofSeconds(5))
+          .until(
+              () -> group.others(leader).stream().anyMatch(id -> group.get(id).log.leadingTerm() > 0));
     }
   }
 
