@@ -19,7 +19,10 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
    */
   List<String> required() {
     int needed = Math.max(1, seats.size() / 2);
-    return seats.stream().filter(seat -> vouchers(seat) < needed).toList();
+    long running = answers.values().stream().filter(MemberStatus::caughtUp).count();
+    return seats.stream()
+        .filter(seat -> vouchers(seat) < needed && (answers.containsKey(seat) || running < needed))
+        .toList();
   }
 
   private long vouchers(String seat) {
