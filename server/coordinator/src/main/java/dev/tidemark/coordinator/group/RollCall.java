@@ -19,10 +19,7 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
    */
   List<String> required() {
     int needed = Math.max(1, seats.size() / 2);
-    long running = answers.values().stream().filter(MemberStatus::caughtUp).count();
-    return seats.stream()
-        .filter(seat -> vouchers(seat) < needed && (answers.containsKey(seat) || running < needed))
-        .toList();
+    return seats.stream().filter(seat -> vouchers(seat) < needed).toList();
   }
 
   private long vouchers(String seat) {
