@@ -277,8 +277,8 @@ public final class ReplicatedLog implements Closeable {
   }
 
   /**
-   * An heir skips the pre-vote. One that nobody heard would raise its term, and depose a healthy leader at its return. So it stands only once a majority
-   * has answered it (HandOverTest).
+   * An heir skips the pre-vote. One that nobody heard would raise its term, and depose a healthy
+   * leader at its return. So it stands only once a majority has answered it (HandOverTest).
    */
   private CompletableFuture<byte[]> stand(GroupRequest.Raft request) {
     return beforeStanding

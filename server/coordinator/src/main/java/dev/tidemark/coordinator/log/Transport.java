@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.log;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
@@ -42,6 +41,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends Ratis's requests over the cluster's own {@link Network}, so that they share its port, its

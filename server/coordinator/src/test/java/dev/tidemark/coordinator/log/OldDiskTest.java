@@ -1,13 +1,13 @@
 package dev.tidemark.coordinator.log;
 
-import dev.tidemark.known.KnownBug;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,8 +75,7 @@ class OldDiskTest {
 
       await("the other two elect a leader")
           .atMost(Duration.ofSeconds(5))
-          .until(
-              () -> group.others(leader).stream().anyMatch(id -> group.get(id).log.leadingTerm() > 0));
+          .until(() -> group.get(starting).log.isReady());
     }
   }
 
