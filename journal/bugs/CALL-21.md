@@ -37,3 +37,11 @@ A node can wait only for a hang-up that has reached it. The rest was recorded as
 **Test.** `PlainWriteOrderTest`.
 
 **Limit.** The newer write may go to another node. If the first node is paused with the older write unread, the second has the inputs of a run in which there is none, and must save its own. When the first wakes, it has those of a write that was sent later. `andSoDoesOneThroughAnotherNode` is expected to fail. A late call other than a write of rows is not put in order either.
+
+## A write that was already passed on
+
+The manual had claimed more than that: that a prompt hang-up is enough on any node. It is not, once the write has left its node. With the leader paused for 0.4 s, a caller hung up after 0.2 s and wrote the row again. The older write won 2 times of 30 through another node, and never through the same one. The leader read the two nodes' connections in the other order, and the fence lay behind the write that it was to stop. Only the same node was ever promised, and the manual now says so.
+
+The leader could send a plain write back for another look at its caller whenever a write of the same row had been saved since the first look. That was not built. The leader knows no ids of large writes, so beside a steady feed those would never be saved, and the hang-up itself can still be on its way.
+
+A script that pauses the *node* lost a row once on a very busy machine. That fits a pause between the node's look and its sending, but 80 more runs and 600 pauses aimed at that moment did not repeat it.
