@@ -104,6 +104,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
         - $ref: '#/components/parameters/write_token'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/DropRequest'}
       responses:
         '200': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
@@ -1090,6 +1094,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
         - $ref: '#/components/parameters/write_token'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/DropRequest'}
       responses:
         '200': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
@@ -2538,6 +2546,16 @@ components:
         nodes_down: {type: integer}
         workers: {type: integer}
         collections: {type: integer}
+
+    DropRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        discard_changes:
+          type: boolean
+          default: false
+          description: >-
+            With cells, a collection that has changed since a backup of it alone needs this.
 
     ForgetCellRequest:
       type: object

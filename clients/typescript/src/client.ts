@@ -228,7 +228,7 @@ export class Tidemark {
   }
 
   /** With cells, one that has changed since a backup of it alone needs `discard_changes`. */
-  drop(collection: string, options?: { discard_changes?: boolean }): Promise<CollectionStatus> {
+  drop(collection: string, options?: Schemas["DropRequest"]): Promise<CollectionStatus> {
     return this.#orderOf(collection).enqueue(ANY_ROW, (timeoutMs) =>
       this.#redefine(collection, "DELETE", options, timeoutMs),
     );
