@@ -1,9 +1,12 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.Filter;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
 
 /** The rows of one rows object, numbered from 0 in {@link SealedRow#ORDER}. */
@@ -42,6 +45,16 @@ public interface RowTable {
   default int mayHold(int shard, long[] idHashes, int[] maybe) {
     Arrays.setAll(maybe, index -> index);
     return idHashes.length;
+  }
+
+  /**
+   * Rules out rows more cheaply than reading them does. It returns a new mask that has every row
+   * whose values pass all of these checked filters, and may have others.
+   */
+  default FixedBitSet mayPass(List<Filter> filters) {
+    var all = new FixedBitSet(size());
+    all.set(0, size());
+    return all;
   }
 
   /** As {@link SealedRow#seal}. */

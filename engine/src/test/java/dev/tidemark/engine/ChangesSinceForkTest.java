@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.Row;
 import dev.tidemark.engine.replay.CarriedRows;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -79,6 +80,10 @@ abstract class ChangesSinceForkTest extends EditingTest {
     on(draft, () -> write(lines));
   }
 
+  void sealInDraft(List<Row> rows) throws IOException {
+    on(draft, () -> shelf.seal(rows));
+  }
+
   void compactDraft() throws IOException {
     on(draft, this::compactAll);
   }
@@ -87,6 +92,12 @@ abstract class ChangesSinceForkTest extends EditingTest {
     var found = new ArrayList<String>();
     on(draft, () -> found.addAll(all(shelf.slice())));
     return found;
+  }
+
+  /** The outputs of a replay by some engine, which leaves the draft as it is. */
+  List<BuiltSegment> replayedBy(Engine engine) throws IOException {
+    return built(
+        engine, (rows, out) -> rows.replay(sinceFork, filters, earlier, after, draft, out));
   }
 
   private void carried() {
@@ -102,13 +113,18 @@ abstract class ChangesSinceForkTest extends EditingTest {
   }
 
   private void convert(Conversion job) throws IOException {
+    List<BuiltSegment> built = built(shelf.engine, job);
+    on(draft, () -> shelf.add(shelf.upload(built), Segment.Origin.FOLD));
+  }
+
+  private List<BuiltSegment> built(Engine engine, Conversion job) throws IOException {
     var built = new ArrayList<BuiltSegment>();
     long number = shelf.lastNumber() + 1;
     job.run(
         new CarriedRows(
-            shelf.engine, shelf.rules, shelf.spec(), number, began, shelf::read, Scratch.HEAP),
+            engine, shelf.rules, shelf.spec(), number, began, shelf::read, Scratch.HEAP),
         built::add);
-    on(draft, () -> shelf.add(shelf.upload(built), Segment.Origin.FOLD));
+    return built;
   }
 
   private interface Work {

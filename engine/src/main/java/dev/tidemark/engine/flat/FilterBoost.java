@@ -55,7 +55,7 @@ final class FilterBoost implements Booster.Factor {
 
   private FixedBitSet mask() {
     if (mask == null) {
-      mask = filter.mask(Objects.requireNonNull(segment));
+      mask = filter.mask(Objects.requireNonNull(segment).rows);
     }
     return mask;
   }

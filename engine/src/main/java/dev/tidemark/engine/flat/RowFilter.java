@@ -33,11 +33,11 @@ sealed interface RowFilter extends Restriction {
 
   @Override
   default void narrow(OpenSegment segment, FixedBitSet live) {
-    live.and(mask(segment));
+    live.and(mask(segment.rows));
   }
 
   /** A new mask of all the segment's rows that pass, live or not. */
-  FixedBitSet mask(OpenSegment segment);
+  FixedBitSet mask(RowsObject rows);
 
   record OnField(int place, Condition condition) implements RowFilter {
     ColumnFilter filter(RowsObject rows) {
@@ -50,8 +50,8 @@ sealed interface RowFilter extends Restriction {
     }
 
     @Override
-    public FixedBitSet mask(OpenSegment segment) {
-      return filter(segment.rows).mask();
+    public FixedBitSet mask(RowsObject rows) {
+      return filter(rows).mask();
     }
   }
 
@@ -63,10 +63,10 @@ sealed interface RowFilter extends Restriction {
     }
 
     @Override
-    public FixedBitSet mask(OpenSegment segment) {
-      var mask = new FixedBitSet(segment.rows.size());
-      mask.set(0, segment.rows.size());
-      parts.forEach(part -> mask.and(part.mask(segment)));
+    public FixedBitSet mask(RowsObject rows) {
+      var mask = new FixedBitSet(rows.size());
+      mask.set(0, rows.size());
+      parts.forEach(part -> mask.and(part.mask(rows)));
       return mask;
     }
   }
@@ -78,9 +78,9 @@ sealed interface RowFilter extends Restriction {
     }
 
     @Override
-    public FixedBitSet mask(OpenSegment segment) {
-      FixedBitSet mask = part.mask(segment);
-      mask.flip(0, segment.rows.size());
+    public FixedBitSet mask(RowsObject rows) {
+      FixedBitSet mask = part.mask(rows);
+      mask.flip(0, rows.size());
       return mask;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.Filter;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.InvalidObjectException;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -335,6 +337,12 @@ final class RowsObject implements RowTable {
         ? RowTable.super.mayHold(shard, idHashes, maybe)
         : new IdFilter(idFilter.bytes(), idFilter.at(), start(shard), start(shard + 1))
             .ask(idHashes, maybe);
+  }
+
+  @Override
+  public FixedBitSet mayPass(List<Filter> filters) {
+    return new RowFilter.All(filters.stream().map(it -> RowFilter.of(it, spec)).toList())
+        .mask(this);
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.List;
 record ScopedSearch(RowFilter scope, SegmentSearch search) implements SegmentSearch {
   @Override
   public void visit(OpenSegment segment, ShardSet shards, BitSet dead) throws IOException {
-    BitSet unseen = BitSet.valueOf(scope.mask(segment).getBits());
+    BitSet unseen = BitSet.valueOf(scope.mask(segment.rows).getBits());
     if (!unseen.isEmpty()) {
       unseen.flip(0, segment.rows.size());
       unseen.or(dead);

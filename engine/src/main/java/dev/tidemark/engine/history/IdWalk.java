@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,20 @@ public final class IdWalk {
 
   /** All the pieces have the shard. */
   public IdWalk(int shard, List<PieceRows> leading, List<PieceRows> others) {
+    this(shard, leading, null, others);
+  }
+
+  /** Visits the ids of the rows that {@code marks} has, each with all its rows in the pieces. */
+  public static IdWalk ofMarked(
+      int shard, List<PieceRows> pieces, Function<PieceRows, FixedBitSet> marks) {
+    return new IdWalk(shard, pieces, marks, pieces);
+  }
+
+  private IdWalk(
+      int shard,
+      List<PieceRows> leading,
+      @Nullable Function<PieceRows, FixedBitSet> marks,
+      List<PieceRows> others) {
     this.shard = shard;
     runs =
         new PriorityQueue<>(leading.size() + others.size()) {
@@ -103,13 +119,18 @@ public final class IdWalk {
           }
         };
     for (PieceRows rows : leading) {
-      leadingRows += rows.rowsIn(shard);
-      merge(rows, true);
+      RowTable table = rows.table();
+      FixedBitSet only = marks == null ? null : marks.apply(rows);
+      leadingRows +=
+          only == null
+              ? rows.rowsIn(shard)
+              : only.cardinality(table.start(shard), table.start(shard + 1));
+      merge(rows, true, only);
     }
     var large = new ArrayList<PieceRows>();
     for (PieceRows rows : others) {
       if ((long) rows.rowsIn(shard) * ASKS_PER_ROW < leadingRows) {
-        merge(rows, false);
+        merge(rows, false, null);
       } else {
         large.add(rows);
       }
@@ -168,9 +189,10 @@ public final class IdWalk {
     return entries.get(present);
   }
 
-  private void merge(PieceRows rows, boolean leads) {
-    if (rows.rowsIn(shard) > 0) {
-      runs.add(new Run(rows, leads, rows.table().start(shard), rows.table().start(shard + 1)));
+  private void merge(PieceRows rows, boolean leads, @Nullable FixedBitSet only) {
+    var run = new Run(rows, leads, only, rows.table().start(shard + 1));
+    if (run.moveTo(rows.table().start(shard))) {
+      runs.add(run);
       leadingRuns += leads ? 1 : 0;
     }
   }
@@ -183,8 +205,12 @@ public final class IdWalk {
       var found = new ArrayList<Entry>(2);
       boolean leads = false;
       do {
-        found.add(takeTop());
-        leads |= found.getLast().leads && !needsNoVisit.test(found.getLast());
+        boolean alsoAmongOthers = runs.top().only != null;
+        Entry entry = takeTop();
+        leads |= entry.leads && !needsNoVisit.test(entry);
+        if (!alsoAmongOthers) {
+          found.add(entry);
+        }
       } while (runs.size() > 0 && Arrays.equals(runs.top().id, id));
       if (leads) {
         ids.add(id);
@@ -196,8 +222,7 @@ public final class IdWalk {
   private Entry takeTop() {
     Run run = runs.top();
     Entry entry = entry(run.rows, run.row, run.leads);
-    if (++run.row < run.end) {
-      run.id = run.rows.table().id(run.row);
+    if (run.moveTo(run.row + 1)) {
       runs.updateTop();
     } else {
       runs.pop();
@@ -276,16 +301,25 @@ public final class IdWalk {
   private static final class Run {
     final PieceRows rows;
     final boolean leads;
+    final @Nullable FixedBitSet only;
     final int end;
     int row;
-    byte[] id;
+    byte[] id = {};
 
-    Run(PieceRows rows, boolean leads, int row, int end) {
+    Run(PieceRows rows, boolean leads, @Nullable FixedBitSet only, int end) {
       this.rows = rows;
       this.leads = leads;
-      this.row = row;
+      this.only = only;
       this.end = end;
-      id = rows.table().id(row);
+    }
+
+    /** Moves to its first row from {@code from} on, and says whether there is one. */
+    boolean moveTo(int from) {
+      row = only == null || from >= end ? from : only.nextSetBit(from, end);
+      if (row < end) {
+        id = rows.table().id(row);
+      }
+      return row < end;
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.engine.history;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
+import dev.tidemark.engine.RowTable;
 import dev.tidemark.engine.ValueRange;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FieldType;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A saved line's condition. It tests one row's values, where a search tests columns. */
@@ -28,12 +30,14 @@ public final class RowConditions {
           .thenComparing(ValueRange::last, (a, b) -> Arrays.compareUnsigned(b, a));
 
   private final boolean asWritten;
+  private final List<Filter> checked;
   private final Predicate<OpenRow> test;
 
   /** {@code line} is the step's, and was saved under {@code spec}. */
   RowConditions(WriteStep step, Row line, CollectionSpec spec) {
     asWritten = step.asWritten();
-    test = allOf(line.edit().condition().stream().map(filter -> filter.check(spec)).toList());
+    checked = line.edit().condition().stream().map(filter -> filter.check(spec)).toList();
+    test = allOf(checked);
   }
 
   /**
@@ -66,6 +70,12 @@ public final class RowConditions {
 
   private static boolean isExactAsEitherNumber(Object operand) {
     return operand instanceof Number number && Math.abs(number.doubleValue()) < 0x1p53;
+  }
+
+  /** A new mask with at least the stored rows that pass. */
+  public FixedBitSet mayHoldIn(RowTable table) {
+    // A line of an early release takes a day for its midnight, which no column's filter does.
+    return table.mayPass(asWritten ? checked : List.of());
   }
 
   boolean holdFor(OpenRow row) {

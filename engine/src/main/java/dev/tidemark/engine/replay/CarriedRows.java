@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +101,7 @@ public final class CarriedRows {
     ShardSet shards = RowMerge.shardsOf(draftRows);
     walk(
         shards,
-        draft.open(draftRows, shards),
-        List.of(),
+        new FilterCandidates(draft.openInParts(draftRows, shards), List.of(filter))::in,
         walk ->
             new RowHistory(walk.entries(), own).passes(filter)
                 ? row(walk, null, RowMark.PLAIN)
@@ -156,12 +156,9 @@ public final class CarriedRows {
     ShardSet shards = parser.spec().allShards();
     List<PieceRows> lines = collection.open(seals, shards);
     List<PieceRows> rows = collection.openInParts(earlier, shards);
+    SortedMap<Long, RowConditions> conditions = filtersIn(lines, filters);
     var replay =
-        new Replay(
-            filtersIn(lines, filters),
-            new Replay.History(rows, after, lines, parser),
-            draftRules,
-            number);
+        new Replay(conditions, new Replay.History(rows, after, lines, parser), draftRules, number);
     RowConverter stored = converter(parser.spec(), outputs);
     RowConverter played = converter(draftRules.spec(), outputs);
     ShardSet ownShards = RowMerge.shardsOf(draftRows);
@@ -191,8 +188,7 @@ public final class CarriedRows {
     stored.finish();
     walk(
         ownShards,
-        own,
-        List.of(),
+        new FilterCandidates(own, conditions.values())::in,
         walk -> {
           List<WriteStep> steps =
               replay.hasLinesOf(walk.id())
@@ -312,9 +308,19 @@ public final class CarriedRows {
       Choice keep,
       RowMerge.Sink sink)
       throws IOException {
+    walk(
+        shards,
+        shard ->
+            new IdWalk(shard, PieceRows.having(shard, leading), PieceRows.having(shard, others)),
+        keep,
+        sink);
+  }
+
+  private static void walk(
+      ShardSet shards, IntFunction<IdWalk> walks, Choice keep, RowMerge.Sink sink)
+      throws IOException {
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
-      var walk =
-          new IdWalk(shard, PieceRows.having(shard, leading), PieceRows.having(shard, others));
+      IdWalk walk = walks.apply(shard);
       while (walk.next()) {
         SealedRow row = keep.of(walk);
         if (row != null) {

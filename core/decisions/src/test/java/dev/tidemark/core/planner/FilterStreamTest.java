@@ -20,7 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A publish beside five deletes by filter a second. Each job for those reads the whole draft. */
+/**
+ * A publish beside five deletes by filter a second. The jobs for those take as long as each case
+ * says.
+ */
 class FilterStreamTest {
   private static final String DRAFT = "shop/x";
   private static final int STEP_MS = 200;
