@@ -19,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
@@ -79,7 +80,7 @@ public final class Feeder {
       tidemark.trust(Path.of(authority));
     }
     Path bookmarks = Files.createDirectories(Path.of(args[2]));
-    var reader = new TopicReader(kafka, Topic.named(args[0], kafka), bookmarks);
+    var reader = new TopicReader(kafka, awaitKafka(Topic.named(args[0], kafka)), bookmarks);
     new Feeder(reader, new SourceWriter(tidemark.build())).run();
   }
 
@@ -183,8 +184,22 @@ public final class Feeder {
     try {
       step.run();
     } catch (RetriableException e) {
-      LOG.warn("Will ask Kafka again: {}", e.toString());
-      LockSupport.parkNanos(KAFKA_BACKOFF.toNanos());
+      backOff(e);
     }
+  }
+
+  private static <T> T awaitKafka(Supplier<T> question) {
+    while (true) {
+      try {
+        return question.get();
+      } catch (RetriableException e) {
+        backOff(e);
+      }
+    }
+  }
+
+  private static void backOff(RetriableException cause) {
+    LOG.warn("Will ask Kafka again: {}", cause.toString());
+    LockSupport.parkNanos(KAFKA_BACKOFF.toNanos());
   }
 }

@@ -15,6 +15,9 @@ import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -23,6 +26,8 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
 /**
  * One look at who leads a topic's partitions. A leader that is cut off from Kafka's controller goes
@@ -103,13 +108,57 @@ final class Leaders {
                     partition + " has no leader that its in-sync replicas confirm"));
   }
 
-  /** Asks each partition's leader for its offset at one of {@link ListOffsetsRequest}'s times. */
-  Map<TopicPartition, Long> offsets(Collection<TopicPartition> partitions, long time) {
-    var offsets = new HashMap<TopicPartition, Long>();
-    partitions.stream()
-        .collect(Collectors.groupingBy(this::of))
-        .forEach((leader, led) -> list(leader, led, time, offsets));
-    return offsets;
+  Map<TopicPartition, Long> starts(Collection<TopicPartition> partitions) {
+    var starts = new HashMap<TopicPartition, Long>();
+    byLeader(partitions)
+        .forEach((leader, led) -> list(leader, led, ListOffsetsRequest.EARLIEST_TIMESTAMP, starts));
+    return starts;
+  }
+
+  /**
+   * Where each leader's own log ends. A consumer's latest offset leaves out the records that wait
+   * for replicas, though a producer with {@code acks=1} has been told that they are saved.
+   */
+  Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
+    var ends = new HashMap<TopicPartition, Long>();
+    byLeader(partitions).forEach((leader, led) -> listEnds(leader, led, ends));
+    return ends;
+  }
+
+  private Map<Node, List<TopicPartition>> byLeader(Collection<TopicPartition> partitions) {
+    return partitions.stream().collect(Collectors.groupingBy(this::of));
+  }
+
+  /** The present epoch ends where the log does. A log that names no epoch has no such records. */
+  private void listEnds(Node leader, List<TopicPartition> led, Map<TopicPartition, Long> ends) {
+    var wanted = new OffsetForLeaderTopic().setTopic(topic);
+    for (TopicPartition each : led) {
+      int epoch = newest.getOrDefault(each, List.of()).getFirst().leaderEpoch.orElse(-1);
+      wanted
+          .partitions()
+          .add(
+              new OffsetForLeaderPartition()
+                  .setPartition(each.partition())
+                  .setCurrentLeaderEpoch(epoch)
+                  .setLeaderEpoch(epoch));
+    }
+    var topics = new OffsetForLeaderTopicCollection();
+    topics.add(wanted);
+    var reply =
+        (OffsetsForLeaderEpochResponse)
+            network.ask(leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+    for (var each : reply.data().topics()) {
+      for (var found : each.partitions()) {
+        Errors.forCode(found.errorCode()).maybeThrow();
+        if (found.endOffset() != OffsetsForLeaderEpochResponse.UNDEFINED_EPOCH_OFFSET) {
+          ends.put(new TopicPartition(topic, found.partition()), found.endOffset());
+        }
+      }
+    }
+    List<TopicPartition> rest = led.stream().filter(it -> !ends.containsKey(it)).toList();
+    if (!rest.isEmpty()) {
+      list(leader, rest, ListOffsetsRequest.LATEST_TIMESTAMP, ends);
+    }
   }
 
   private void list(

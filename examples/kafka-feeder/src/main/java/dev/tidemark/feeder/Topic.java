@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -21,7 +22,6 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Asks Kafka about the topic that had this name when the feeder started. */
 final class Topic {
@@ -38,12 +38,15 @@ final class Topic {
     id = describe().topicId().toString();
   }
 
-  static Topic named(String name, Properties kafka) {
+  /** Gives a way to look the topic up, which can be tried again. */
+  static Supplier<Topic> named(String name, Properties kafka) {
     var settings = new Properties();
     settings.putAll(kafka);
     // Unlike a consumer, Admin refuses one that is below request.timeout.ms.
     settings.remove(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
-    return new Topic(name, Admin.create(settings), new Brokers(kafka)::ask);
+    Admin admin = Admin.create(settings);
+    var brokers = new Brokers(kafka);
+    return () -> new Topic(name, admin, brokers::ask);
   }
 
   /**
@@ -95,12 +98,12 @@ final class Topic {
   }
 
   Future<Map<TopicPartition, Long>> starts(Collection<TopicPartition> partitions) {
-    return ask(leaders -> leaders.offsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP));
+    return ask(leaders -> leaders.starts(partitions));
   }
 
-  /** They are also past the records of open transactions. */
+  /** They are also past the records of open transactions, and those that wait for replicas. */
   Future<Map<TopicPartition, Long>> ends(Collection<TopicPartition> partitions) {
-    return ask(leaders -> leaders.offsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP));
+    return ask(leaders -> leaders.ends(partitions));
   }
 
   private <T> Future<T> ask(Function<Leaders, T> question) {

@@ -3,6 +3,7 @@ package dev.tidemark.feeder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,12 @@ final class TopicReader {
   private static final long WINDOW_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final long SCAN_BYTES = WINDOW_BYTES / 4;
 
-  /** Once the scan has reached {@code ends}, it has seen all that came before {@code scanned}. */
-  private record Cut(List<Long> scanned, Future<Map<TopicPartition, Long>> ends) {}
+  /**
+   * Once the scan has reached {@code ends}, it has seen all that came before {@code scanned}.
+   *
+   * @param number rises in the order in which Kafka is asked
+   */
+  private record Cut(long number, List<Long> scanned, Future<Map<TopicPartition, Long>> ends) {}
 
   private final Properties kafka;
   private final Topic topic;
@@ -40,6 +45,7 @@ final class TopicReader {
   private final List<Partition> partitions = new ArrayList<>();
   private final List<Partition> former;
   private final List<Track> grown = new ArrayList<>();
+  private long cuts;
   private @Nullable Cut cut;
   private @Nullable Cut lastLook;
   private @Nullable Future<Map<TopicPartition, Long>> starts;
@@ -86,7 +92,9 @@ final class TopicReader {
       if (at == before.scanned().get(partition.id.partition())
           && at != ends.getOrDefault(partition.id, at)) {
         LOG.warn(
-            "Nothing comes from offset {} of {}, as behind an open transaction", at, partition.id);
+            "Nothing comes from offset {} of {}, as behind an open transaction or while replicas are missing",
+            at,
+            partition.id);
         replaceScanner();
         return;
       }
@@ -182,7 +190,7 @@ final class TopicReader {
     Cut open = cut;
     if (open != null && open.ends().isDone()) {
       cut = null;
-      Map<TopicPartition, Long> ends = Topic.await(open.ends());
+      Map<TopicPartition, Long> ends = endsOf(open);
       List<Partition> behind =
           partitions.stream().filter(it -> it.scanned() < ends.getOrDefault(it.id, 0L)).toList();
       for (Partition partition : partitions) {
@@ -199,9 +207,21 @@ final class TopicReader {
     }
   }
 
+  /** A new leader drops records that no replica had, and the scan would wait for them for ever. */
+  private Map<TopicPartition, Long> endsOf(Cut open) {
+    var ends = new HashMap<>(Topic.await(open.ends()));
+    Cut look = lastLook;
+    if (look != null
+        && look.number() > open.number()
+        && look.ends().state() == Future.State.SUCCESS) {
+      look.ends().resultNow().forEach((id, end) -> ends.merge(id, end, Math::min));
+    }
+    return ends;
+  }
+
   private Cut cutNow() {
     List<Long> scanned = partitions.stream().map(Partition::scanned).toList();
-    return new Cut(scanned, topic.ends(ids()));
+    return new Cut(cuts++, scanned, topic.ends(ids()));
   }
 
   /** Brings records that were scanned into the partition's window. */

@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -25,9 +26,18 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +45,15 @@ class LeadersTest {
   private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
   private static final Node FIRST = new Node(1, "broker", 1);
   private static final MetadataResponse OF_FORMER_LEADER = view(4, 1, 2, 3);
+
+  private final Map<Integer, Long> logEnds = new ConcurrentHashMap<>();
+
+  @AutoClose
+  private final ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+
+  @TempDir Path bookmarks;
+
+  LeadersTest() throws IOException {}
 
   @Test
   void aLeaderThatHasNotHeardOfItsSuccessorIsNotBelieved() {
@@ -59,22 +78,80 @@ class LeadersTest {
   }
 
   @Test
-  void andTheReaderReadsIt(@TempDir Path bookmarks) throws IOException {
+  void andTheReaderReadsIt() {
     var views = new ConcurrentHashMap<Integer, MetadataResponse>();
     List.of(1, 2, 3).forEach(broker -> views.put(broker, OF_FORMER_LEADER));
-    try (var silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-      var kafka = new Properties();
-      kafka.put("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort());
-      var topic = new Topic("topic", adminAtFormerLeader(), network(views));
-      JsonFiles.write(bookmarks.resolve("kafka-" + topic.id + "-0.json"), Bookmark.at(0));
-      var reader = new TopicReader(kafka, topic, bookmarks);
-      reader.lookAtTopic();
-      assertThat(reader.partitions()).hasSize(1);
+    TopicReader reader = readerOf(topicAt(views), 0);
+    assertThat(reader.partitions()).hasSize(1);
 
-      views.put(3, grown());
-      reader.lookAtTopic();
-      assertThat(reader.partitions()).map(it -> it.id.partition()).containsExactly(0, 1);
+    views.put(3, grown());
+    reader.lookAtTopic();
+    assertThat(reader.partitions()).map(it -> it.id.partition()).containsExactly(0, 1);
+  }
+
+  @Test
+  void aRecordWaitsForOthersThatOnlyALeaderHasUnlessKafkaDropsThem() {
+    logEnds.putAll(Map.of(0, 5L, 1, 1L));
+    Topic topic = topicAt(Map.of(1, grown(), 2, grown(), 3, grown()));
+    TopicReader reader = readerOf(topic, 5, 0);
+    Runnable scanToTheEnds =
+        () -> {
+          reader.scan(Duration.ZERO);
+          topic.endOf(PARTITION); // It is asked after the reader's questions.
+          reader.scan(Duration.ZERO);
+        };
+    scanToTheEnds.run();
+    assertThat(reader.partitions().getFirst().ordered).isZero();
+
+    logEnds.put(1, 0L);
+    reader.lookAtTopic();
+    scanToTheEnds.run();
+    assertThat(reader.partitions().getFirst().ordered).isEqualTo(5);
+  }
+
+  private Topic topicAt(Map<Integer, MetadataResponse> views) {
+    return new Topic(
+        "topic",
+        adminAtFormerLeader(),
+        (broker, question) ->
+            switch (question.apiKey()) {
+              case LIST_OFFSETS -> nothingReplicated();
+              case OFFSET_FOR_LEADER_EPOCH -> endsOfLogs();
+              default -> network(views).ask(broker, question);
+            });
+  }
+
+  private static ListOffsetsResponse nothingReplicated() {
+    var topic = new ListOffsetsTopicResponse().setName("topic");
+    for (int partition = 0; partition < 2; partition++) {
+      topic
+          .partitions()
+          .add(new ListOffsetsPartitionResponse().setPartitionIndex(partition).setOffset(0));
     }
+    return new ListOffsetsResponse(new ListOffsetsResponseData().setTopics(List.of(topic)));
+  }
+
+  private OffsetsForLeaderEpochResponse endsOfLogs() {
+    var topic = new OffsetForLeaderTopicResult().setTopic("topic");
+    logEnds.forEach(
+        (partition, end) ->
+            topic.partitions().add(new EpochEndOffset().setPartition(partition).setEndOffset(end)));
+    var data = new OffsetForLeaderEpochResponseData();
+    data.topics().add(topic);
+    return new OffsetsForLeaderEpochResponse(data);
+  }
+
+  /** One that has scanned so much of each partition, and whose consumers hear nothing. */
+  private TopicReader readerOf(Topic topic, long... scanned) {
+    for (int at = 0; at < scanned.length; at++) {
+      Path file = bookmarks.resolve("kafka-%s-%d.json".formatted(topic.id, at));
+      JsonFiles.write(file, Bookmark.at(scanned[at]));
+    }
+    var kafka = new Properties();
+    kafka.put("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort());
+    var reader = new TopicReader(kafka, topic, bookmarks);
+    reader.lookAtTopic();
+    return reader;
   }
 
   private static MetadataResponse grown() {

@@ -326,6 +326,18 @@ class KafkaFaultsTest {
   }
 
   @Test
+  void itWaitsForKafkaAtItsStartToo() throws Exception {
+    scene.kafka.deleteTopics(List.of(scene.topic)).all().get();
+    Scene.patiently().until(() -> !scene.kafka.listTopics().names().get().contains(scene.topic));
+    scene.startFeeder();
+    scene.awaitLog("Will ask Kafka again");
+    scene.createTopic();
+    scene.put(0, shop, "a", 1);
+
+    scene.awaitRows(shop, Map.of("a", 1));
+  }
+
+  @Test
   void aTokenThatMayNotWriteSkipsNothing() throws Exception {
     scene.put(0, shop, "a", 1);
     scene.token = searchToken;
