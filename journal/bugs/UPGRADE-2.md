@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `PeerServerTest.aProcessThatDialsBeforeItListensIsListedWithItsAddress`, which fails without the fix.
+
+## A worker that was paused
+
+A later tester paused a worker for 7 s as `restart` began. It was neither restarted nor named, and the command exited 0, since the processes were listed once and a silent worker is not listed. `restart` now lists them again until none is left. One that is silent throughout cannot be told from one that is gone, and is refused after `upgrade finalize` if its release is too old. The test is `RestartCommandTest.aWorkerThatIsHeardOnlyMeanwhileIsRestartedToo`.

@@ -96,11 +96,30 @@ public final class RollingRestart {
   public List<Server> run(Set<Role> roles, @Nullable String release)
       throws IOException, InterruptedException {
     Map<String, Member> before = processes();
+    before.values().stream()
+        .filter(process -> process.incarnation() == null)
+        .forEach(process -> progress.accept(process.id() + " is not running now."));
+    var done = new ArrayList<Server>();
+    // One that was silent at first may be heard by the end, and has then still to be restarted.
+    while (true) {
+      List<Server> restarted = restartAllBut(done, before, roles, release);
+      if (restarted.isEmpty()) {
+        return done;
+      }
+      done.addAll(restarted);
+      before = processes();
+    }
+  }
+
+  private List<Server> restartAllBut(
+      List<Server> earlier, Map<String, Member> before, Set<Role> roles, @Nullable String release)
+      throws IOException, InterruptedException {
+    Set<String> restarted = earlier.stream().map(Server::name).collect(Collectors.toSet());
     var done = new ArrayList<Server>();
     List<Server> all = running(before.values());
     List<Server> left =
         all.stream()
-            .filter(server -> roles.contains(server.role()))
+            .filter(server -> roles.contains(server.role()) && !restarted.contains(server.name()))
             .filter(
                 server -> release == null || !release.equals(find(before, server.name()).release()))
             .collect(Collectors.toCollection(ArrayList::new));
@@ -129,7 +148,6 @@ public final class RollingRestart {
     for (Member process : processes) {
       String name = process.id();
       if (process.incarnation() == null) {
-        progress.accept(name + " is not running, and is left as it is.");
         continue;
       }
       int slash = name.indexOf('/');

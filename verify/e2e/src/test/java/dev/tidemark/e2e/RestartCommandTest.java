@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +70,41 @@ class RestartCommandTest {
       assertThat(cli.fails("restart", ask, "--wait=1"))
           .contains("c1 is not running", "the other coordinators to be ready");
       assertThat(requests).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aWorkerThatIsHeardOnlyMeanwhileIsRestartedToo() {
+    try (LocalCluster cluster = Clusters.named("restart-late").workers(2).nodes(1).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      Supplier<List<String>> heard =
+          () ->
+              client.admin().upgradeStatus().processes().stream()
+                  .filter(process -> process.incarnation() != null)
+                  .map(process -> process.id())
+                  .toList();
+      cluster.process("w2").pause();
+      await().atMost(Duration.ofMinutes(2)).until(() -> !heard.get().contains("w2"));
+      String ask =
+          "--exec=touch '%s'/$TIDEMARK_ROLE-$TIDEMARK_ID@$TIDEMARK_HOST".formatted(requests);
+      var restart =
+          CompletableFuture.runAsync(
+              () -> Cli.of(cluster).ok("restart", ask, "--role=worker", "--wait=300"),
+              Thread::startVirtualThread);
+      await().atMost(Duration.ofMinutes(2)).until(() -> requests.toFile().list().length > 0);
+      cluster.process("w2").resume();
+      await().atMost(Duration.ofMinutes(2)).until(() -> heard.get().contains("w2"));
+
+      var order = new ArrayList<String>();
+      await()
+          .atMost(Duration.ofMinutes(5))
+          .until(
+              () -> {
+                obey(cluster, order);
+                return restart.isDone();
+              });
+      restart.join();
+      assertThat(order).containsExactly("w1", "w2");
     }
   }
 
