@@ -18,4 +18,10 @@ To leave out the origins of cells that have not joined the copy was weighed. A c
 
 `ClusterNameTest.noCellOfATrialCopyTakesTheLiveServicesCalls` and `RegistrarTest.aCopyAndItsCellsAndHeirsAreMarkedUntilItTakesItsSourcesPlace` show it. On real processes, the live service had 8 of 22 acknowledged writes before the fix, and all of them after it.
 
+**A fourth.** A model that tested the clients lost a cluster, restored it, and then rehearsed from a copy of the old backup. The rehearsal's source did not answer, so it was of the same descent as the live successor, whose clients followed it. A restore now records whose place it takes: its source and that one's predecessors, and the earlier restores that it knows of and finds silent. A 421 has a name only for their clients. A rehearsal also counts as a copy if the first cell that the other cells follow answers it, or if it is of a later cell that does.
+
+From a backup with no note of the successor, that rehearsal has the same inputs as a second real restore. So the successor's clients follow neither, and must be made anew after the latter. A client that still names the lost cluster follows both. Below feature level 2 nothing is recorded, and the descent alone decides.
+
+`BackupTest.theyMayFollowOnlyFromAClusterThatTheRestoreKnowsToBeGone` and the test after it, and `ClusterNameTest.itTellsOnlyThoseOfAClusterWhosePlaceItTook`, show it.
+
 **Cost.** A client must be made anew for a cluster that was filled again by import, or restored while the old one ran. One that was restored while the old one was stopped is its successor, and is followed as the manual says.

@@ -31,6 +31,7 @@ import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
@@ -832,6 +833,45 @@ class BackupTest {
     take(trial, trial.store);
     assertThat(restore(cluster("its heir"), NOON + 2).catalog.provenance().ancestor())
         .isEqualTo(trial.group());
+  }
+
+  @Test
+  void theyMayFollowOnlyFromAClusterThatTheRestoreKnowsToBeGone() throws IOException {
+    shop.apply(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    take(shop);
+    Shop heir = restore(cluster("heir"), NOON);
+    Shop beside = cluster("beside the heir");
+    beside.running.add(heir.coordinators());
+    beside.reachable.put(heir.coordinators(), listOf());
+
+    assertThat(restore(beside, NOON + 1).catalog.provenance().replaces())
+        .containsExactly(shop.group());
+    assertThat(restore(cluster("after both"), NOON + 2).catalog.provenance().replaces())
+        .containsExactlyInAnyOrder(shop.group(), heir.group(), beside.group());
+
+    backup = dir.resolve("backup of the heir");
+    heir.apply(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    take(heir, heir.store);
+    assertThat(restore(cluster("its heir"), NOON + 3).catalog.provenance().replaces())
+        .containsExactly(heir.group(), shop.group());
+  }
+
+  @Test
+  void aRehearsalBesideTheFirstCellThatTheOthersFollowIsACopy() throws IOException {
+    addACell();
+    take(shop);
+    Shop heir = cluster("heir");
+    Shop rehearsal = cluster("rehearsal");
+    rehearsal.apply(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    rehearsal.running.add(heir.coordinators());
+    rehearsal.reachable.put(heir.coordinators(), listOf(EAST));
+    var first = new Cells.Member(CellId.FIRST, List.of(), false, heir.coordinators());
+    rehearsal.reachable.put(EAST.coordinators(), new Cells(EAST.id(), 1, List.of(first, EAST)));
+    Recovery.restore(
+        rehearsal, rehearsal.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
+
+    assertThat(rehearsal.catalog.provenance().ancestor()).isZero();
+    assertThat(rehearsal.catalog.directory().cells().orElseThrow().lineage().copy()).isNotZero();
   }
 
   @Test

@@ -145,7 +145,7 @@ public final class WorkerProcess implements AutoCloseable {
     if (message instanceof ToPeer.Work work) {
       control.execute(() -> jobs.accept(work));
 
-    } else if (message instanceof ToPeer.Leading(long term, _, _, _) && jobs.enter(term)) {
+    } else if (message instanceof ToPeer.Leading(long term, _, _, _, _) && jobs.enter(term)) {
       control.execute(() -> jobs.beat(address));
     }
   }

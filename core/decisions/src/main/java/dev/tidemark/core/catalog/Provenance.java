@@ -48,14 +48,33 @@ public record Provenance(
    *
    * @param ancestor the first of the clusters through whose backups its rows have come. It is 0 in
    *     a copy that was made beside its running source, which no client may follow.
+   * @param replaces the clusters whose clients may follow the restored one, the latest first. It is
+   *     empty below feature level 2, and any client of the ancestor's descent then may.
    */
-  public record BackupId(long cluster, long position, long takenAtMs, long ancestor) {
+  public record BackupId(
+      long cluster, long position, long takenAtMs, long ancestor, List<Long> replaces) {
+    /** Every announcement of a leader repeats them. */
+    private static final int MAX_REPLACED = 32;
+
+    public BackupId {
+      replaces = Objects.requireNonNullElse(replaces, List.of()); // Formats 1 to 4.
+    }
+
     public BackupId(long cluster, long position, long takenAtMs) {
       this(cluster, position, takenAtMs, cluster);
     }
 
+    public BackupId(long cluster, long position, long takenAtMs, long ancestor) {
+      this(cluster, position, takenAtMs, ancestor, List.of());
+    }
+
     public BackupId withoutAncestor() {
       return new BackupId(cluster, position, takenAtMs, 0);
+    }
+
+    public BackupId replacing(Stream<Long> clusters) {
+      List<Long> latest = clusters.filter(it -> it != 0).distinct().limit(MAX_REPLACED).toList();
+      return new BackupId(cluster, position, takenAtMs, ancestor, latest);
     }
   }
 
@@ -70,10 +89,15 @@ public record Provenance(
    * @param fresh a number that no other copy has
    */
   public long copyIn(Lineage lineage, long fresh) {
-    if (restoredFrom == null || !beside.contains(restoredFrom.cluster())) {
+    if (restoredFrom == null || restoredFrom.ancestor() != 0 || beside.isEmpty()) {
       return lineage.copy();
     }
-    return lineage.replaced().contains(restoredFrom.cluster()) ? 0 : fresh;
+    return lineage.replaced().containsAll(beside) ? 0 : fresh;
+  }
+
+  /** As in {@link BackupId}. */
+  public List<Long> replaces() {
+    return restoredFrom == null ? List.of() : restoredFrom.replaces();
   }
 
   /** As in {@link BackupId}, or 0 if the catalog was not restored. */

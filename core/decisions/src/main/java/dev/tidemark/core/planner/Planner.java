@@ -364,7 +364,8 @@ public final class Planner {
                 state.catalog().term(),
                 state.catalog().token(),
                 state.settings().epochMs(),
-                state.catalog().provenance().ancestor()));
+                state.catalog().provenance().ancestor(),
+                state.catalog().provenance().replaces()));
   }
 
   /**

@@ -15,10 +15,12 @@ public sealed interface ToPeer {
    *
    * @param now what calls that come without a token will bear
    * @param ancestor the cluster that this one was first restored from, or 0
+   * @param replaces those of its descent whose place it took, if it knows them
    */
-  record Leading(long term, WriteToken now, long epochMs, long ancestor) implements ToPeer {
+  record Leading(long term, WriteToken now, long epochMs, long ancestor, List<Long> replaces)
+      implements ToPeer {
     public Leading(long term, WriteToken now, long epochMs) {
-      this(term, now, epochMs, 0);
+      this(term, now, epochMs, 0, List.of());
     }
   }
 

@@ -107,9 +107,9 @@ public final class ArchiveRecovery {
     takeStore(own, old, succession, image.provenance().store());
     // A cluster that was only assumed to be stopped could delete files until now.
     var _ = withFilesInStore(image, false, notes);
-    CatalogImage placed = place.take(catalog.image());
     // An earlier attempt may have taken the mark of the cluster that the nodes are in.
     reader.clusters().stream().filter(each -> !marked.contains(each)).forEach(old::add);
+    CatalogImage placed = place.take(catalog.image(), old);
     Provenance provenance =
         placed.provenance().inStore(image.provenance().store()).succeeding(List.copyOf(old));
     catalog.restore(

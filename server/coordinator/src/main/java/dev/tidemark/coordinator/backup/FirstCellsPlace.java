@@ -7,6 +7,7 @@ import dev.tidemark.core.protocol.CellSurvey;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,11 +46,14 @@ record FirstCellsPlace(
   /**
    * Tells the other cells, which cannot be undone. Returns the backup's catalog, with the first
    * cells that it replaces and those that it leaves running.
+   *
+   * @param evicted the clusters whose store this one has taken
    */
-  CatalogImage take(CatalogImage live) {
+  CatalogImage take(CatalogImage live, Collection<Long> evicted) {
     CellSurvey survey = check(live);
     List<Coordinators> old = oldFirstCells(survey);
-    List<Long> running = isOfFirst() ? groups(old.stream().filter(catalog::answers)) : List.of();
+    List<Long> answering = groups(old.stream().filter(catalog::answers));
+    List<Long> running = isOfFirst() ? answering : List.of();
     var replaced = new ArrayList<Long>();
     if (!survey.lists().isEmpty()) {
       tellOfStopped(survey, old, live);
@@ -60,13 +64,35 @@ record FirstCellsPlace(
     beside.addAll(running);
     // It may have answered an earlier restore while it was empty, after one into it had failed.
     beside.remove(cluster);
+    var gone = new ArrayList<>(groups(old.stream()));
+    gone.addAll(evicted);
+    gone.removeAll(answering);
     // A trial copy may later get a node's address, and that node's clients must not write to it.
-    Provenance.BackupId source =
-        running.contains(manifest.id().cluster()) ? manifest.id().withoutAncestor() : manifest.id();
+    boolean isCopy =
+        answering.contains(manifest.id().cluster())
+            || groups(survey.firstCells()).stream().anyMatch(answering::contains);
+    Provenance.BackupId source = isCopy ? manifest.id().withoutAncestor() : succeeding(gone, live);
     return manifest
         .catalog()
         .replacing(replaced)
         .with(Provenance.ofRestore(source, List.copyOf(beside)));
+  }
+
+  /**
+   * An earlier restore that this one knows nothing of may be the live service, so its clients must
+   * not follow ({@code BackupTest}).
+   */
+  private Provenance.BackupId succeeding(List<Long> gone, CatalogImage live) {
+    if (Math.max(live.level(), manifest.catalog().level()) < FeatureLevels.SECOND) {
+      return manifest.id();
+    }
+    var all = new ArrayList<>(gone);
+    Provenance.BackupId earlier = manifest.catalog().provenance().restoredFrom();
+    if (earlier != null && earlier.ancestor() != 0) {
+      all.addAll(List.of(earlier.cluster(), earlier.ancestor()));
+      all.addAll(earlier.replaces());
+    }
+    return manifest.id().replacing(all.stream());
   }
 
   private void tellOfStopped(CellSurvey survey, List<Coordinators> old, CatalogImage live) {

@@ -88,7 +88,7 @@ public final class Recovery {
     succession.evict(tenants);
     earlier.noteInStore(base);
     from.requireUndamaged(Transfers.run(files, recovery::put));
-    CatalogImage placed = place.take(catalog.image());
+    CatalogImage placed = place.take(catalog.image(), tenants);
     catalog.restore(
         placed,
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),

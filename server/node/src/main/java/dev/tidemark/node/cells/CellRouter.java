@@ -472,12 +472,17 @@ public final class CellRouter implements HttpService {
     long cluster = wire.cluster();
     Cells cells = link.cells();
     long ancestor = link.announced().ancestor();
+    List<Long> replaces = link.announced().replaces();
     if (last.cluster() != cluster
+        || !last.name().replaces().equals(replaces)
         || last.ancestor() != ancestor
         || !Objects.equals(last.cells(), cells)) {
       last =
           new Named(
-              cluster, ancestor, cells, ClusterName.of(cluster, cells).restoredFrom(ancestor));
+              cluster,
+              ancestor,
+              cells,
+              ClusterName.of(cluster, cells).restoredFrom(ancestor, replaces));
       named = last;
     }
     return last.name();

@@ -23,14 +23,21 @@ import org.jspecify.annotations.Nullable;
  * them. Otherwise it took the live service's calls ({@code ClusterNameTest}).
  *
  * <p>A client whose addresses have all passed to one cluster follows it. That is right only after a
- * restore, so a name ends with the cluster's ancestor, and only kin are told it in a refusal.
+ * restore, so a name ends with the cluster's ancestor, and only kin are told it in a refusal. A
+ * rehearsal from an older backup is kin to the cluster that runs, so they must also name one whose
+ * place it took.
  *
  * @param header empty until the node has learnt its cluster
+ * @param replaces empty if the restore recorded none
  */
-public record ClusterName(String header) {
+public record ClusterName(String header, List<Long> replaces) {
   public static final ClusterName UNKNOWN = new ClusterName("");
 
   private static final String ANCESTOR = " ~";
+
+  private ClusterName(String header) {
+    this(header, List.of());
+  }
 
   public static ClusterName of(long cluster, @Nullable Cells cells) {
     if (cluster == Wire.NO_CLUSTER) {
@@ -56,10 +63,10 @@ public record ClusterName(String header) {
   }
 
   /** With 0, it was not restored. */
-  public ClusterName restoredFrom(long ancestor) {
+  public ClusterName restoredFrom(long ancestor, List<Long> replaced) {
     return ancestor == 0 || equals(UNKNOWN)
         ? this
-        : new ClusterName(header + ANCESTOR + Long.toHexString(ancestor));
+        : new ClusterName(header + ANCESTOR + Long.toHexString(ancestor), replaced);
   }
 
   /** What a reply says of this cluster. A client adopts the name in any reply but a 421. */
@@ -74,7 +81,10 @@ public record ClusterName(String header) {
   private ClusterName toStranger(String named) {
     String[] parts = header.split(ANCESTOR, -1);
     boolean kin = parts.length > 1 && List.of(named.split(" ~?", -1)).contains(parts[1]);
-    return kin ? new ClusterName(parts[0]) : UNKNOWN;
+    List<String> numbers = List.of(named.split(ANCESTOR, -1)[0].split(" ", -1));
+    boolean isReplaced =
+        replaces.isEmpty() || replaces.stream().map(Long::toHexString).anyMatch(numbers::contains);
+    return kin && isReplaced ? new ClusterName(parts[0]) : UNKNOWN;
   }
 
   /** Refuses a request that names another cluster. */

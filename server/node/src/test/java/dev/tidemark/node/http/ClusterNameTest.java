@@ -37,16 +37,28 @@ class ClusterNameTest {
 
   @Test
   void aRestoredClusterRefusesTheClientsOfItsKinAndTellsThemItsName() {
-    own = ClusterName.of(3, null).restoredFrom(1);
+    own = ClusterName.of(3, null).restoredFrom(1, List.of());
 
     for (ClusterName kin :
-        List.of(ClusterName.of(1, null), ClusterName.of(2, null).restoredFrom(1))) {
+        List.of(ClusterName.of(1, null), ClusterName.of(2, null).restoredFrom(1, List.of()))) {
       TestServer.Response refused = writeFor(kin);
       assertThat(refused.status()).isEqualTo(421);
       assertThat(refused.head()).containsIgnoringCase("Tidemark-Cluster: 3").doesNotContain("~");
     }
     assertThat(writeFor(ClusterName.of(3, null)).status()).isEqualTo(200);
-    assertThat(writeFor(ClusterName.of(4, null).restoredFrom(5)).head())
+    assertThat(writeFor(ClusterName.of(4, null).restoredFrom(5, List.of())).head())
+        .doesNotContainIgnoringCase("Tidemark-Cluster");
+  }
+
+  @Test
+  void itTellsOnlyThoseOfAClusterWhosePlaceItTook() {
+    own = ClusterName.of(4, null).restoredFrom(1, List.of(2L, 1L));
+
+    assertThat(writeFor(ClusterName.of(1, null)).head())
+        .containsIgnoringCase("Tidemark-Cluster: 4");
+    assertThat(writeFor(ClusterName.of(2, null).restoredFrom(1, List.of(1L))).head())
+        .containsIgnoringCase("Tidemark-Cluster: 4");
+    assertThat(writeFor(ClusterName.of(3, null).restoredFrom(1, List.of(1L))).head())
         .doesNotContainIgnoringCase("Tidemark-Cluster");
   }
 
@@ -96,7 +108,9 @@ class ClusterNameTest {
 
   @Test
   void aRestoredFirstCellDoesNotGoByTheNumberInItsBackupsList() {
-    own = ClusterName.of(3, cells(1, CellId.FIRST, new CellId("east", 77, 0))).restoredFrom(1);
+    own =
+        ClusterName.of(3, cells(1, CellId.FIRST, new CellId("east", 77, 0)))
+            .restoredFrom(1, List.of());
 
     assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(421);
   }

@@ -107,7 +107,8 @@ class RegistrarTest {
 
   private Group copyBesideTheFirst() {
     long live = first.coordinators.group();
-    var origin = Provenance.ofRestore(new Provenance.BackupId(live, 1, 1), List.of(live));
+    var origin =
+        Provenance.ofRestore(new Provenance.BackupId(live, 1, 1).withoutAncestor(), List.of(live));
     return Group.alone().restore(first.image().with(origin));
   }
 
