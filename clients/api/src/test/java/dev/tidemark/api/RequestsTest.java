@@ -28,6 +28,28 @@ class RequestsTest {
     return Json.read(bytes(json), SearchRequest.class).check(Shop.SPEC);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'field':'price','gte':1,'lt':null}",
+        "{'field':'brand','eq':null,'exists':true}",
+        "{'any':[{'not':{'field':'brand','in':null,'gt':'a'}}]}",
+        "{'field':'brand','in':[null]}"
+      })
+  void aNullConditionDoesNotWidenADelete(String filter) {
+    byte[] body = bytes("{'filter':[%s]}".formatted(filter).replace('\'', '"'));
+
+    assertThatThrownBy(() -> DeleteRequest.read(body))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+  }
+
+  @Test
+  void aRangeOfTheJavaClientMayStillBeOpen() {
+    var delete = new DeleteRequest(List.of(Filter.between("brand", "a", null)));
+
+    assertThat(DeleteRequest.read(Json.write(delete))).isEqualTo(delete);
+  }
+
   @Test
   void everyKeyOfASearchIsReadAndSurvivesForwarding() {
     SearchRequest expected =

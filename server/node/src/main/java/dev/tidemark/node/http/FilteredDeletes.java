@@ -52,7 +52,7 @@ final class FilteredDeletes {
   }
 
   CompletableFuture<Long> delete(Request request) {
-    DeleteRequest delete = request.json(DeleteRequest.class);
+    DeleteRequest delete = DeleteRequest.read(request.body());
     Arrival arrival = request.writeArrival();
     SourcePosition source = request.source();
     return CompletableFuture.supplyAsync(
