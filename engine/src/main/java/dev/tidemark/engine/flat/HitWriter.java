@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a hit's row, with the fields that were selected and the highlights that were asked for. */
 final class HitWriter {
+  /** A page of part numbers has a million different terms, and few of them come twice. */
+  private static final int MOST_REMEMBERED = 8_192;
+
+  private static final int TERM_BYTES = 96;
+
   private final SearchContext context;
   private final CollectionSpec spec;
   private final RowPrinter printer;
   private final @Nullable BitSet highlighted;
 
-  /** By analyzer, whether each term that has been seen matches. */
+  /** By analyzer, whether each of the first terms that were seen matches. */
   private final Map<String, Map<String, Boolean>> matching = new HashMap<>();
 
   HitWriter(SearchContext context) {
@@ -74,9 +79,20 @@ final class HitWriter {
         text,
         analysis,
         term ->
-            known.computeIfAbsent(
-                    term, _ -> matches(term, analyzer) || matches(analysis.stem(term), analyzer))
+            isMatch(term, analyzer, known)
                 || halves.stream().anyMatch(half -> includes(half, term, analysis)));
+  }
+
+  private boolean isMatch(String term, String analyzer, Map<String, Boolean> known) {
+    Boolean isMatch = known.get(term);
+    if (isMatch == null) {
+      isMatch = matches(term, analyzer) || matches(Analysis.named(analyzer).stem(term), analyzer);
+      if (known.size() < MOST_REMEMBERED) {
+        context.heap.take(TERM_BYTES + 2L * term.length());
+        known.put(term, isMatch);
+      }
+    }
+    return isMatch;
   }
 
   /** A word is cut at every place, so one half alone means nothing: light is not in lightning. */
