@@ -1431,8 +1431,8 @@ components:
         weights:
           description: >-
             The text and keyword fields to search, and what each counts for. By default all text.
-            The search gets 400 if the searched keywords have over 32 MiB of values in live rows,
-            counting each value once in each segment.
+            A field with a weight of 0 is not searched. The search gets 400 if the searched keywords
+            have over 32 MiB of different values in one node's live rows.
           type: object
           additionalProperties: {type: number, minimum: 0, maximum: 1000}
         boost:

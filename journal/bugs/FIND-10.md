@@ -1,13 +1,20 @@
-# FIND-10: a keyword counts towards its limit once in each segment
+# FIND-10: a keyword counted towards its limit once in each segment
 
-**Open.** **Found by** the model that fixed [FIND-9](FIND-9.md).
+**Found by** the model that fixed [FIND-9](FIND-9.md). Rank 2.
 
-**How it shows.** Ninety segments each have the same 400 KB of values. A `query` in that field gets 400, and would be answered if they were one. No answer is wrong.
+**How it showed.** Ninety segments each had the same 400 KB of values. A `query` in that field got 400, and was answered once they were one. A copy with one of 64 shards refused 800 KB.
 
-**Cause.** Each segment's values get an index of their own, built on the node, and the limit bounds that work and heap.
+**Cause.** Each segment's values got an index of their own, built on the node, and the limit bounded that work. A copy also judged all shards by its own, as if no two shards had a value in common.
 
-**Why it is open.** Counting each value once would let through searches whose indexes do not fit the cache, and which would time out where they now get a clear refusal. The cure is one index for all of a slice's segments, or storing the words with the segment. Neither was built.
+**Fix.** Once the stored values pass the limit, `SharedValues` merges the segments' sorted columns, and gives each live value to the first segment that has it. Only that one indexes it. The others look their words up in its index, and find their own rows by the value. So a node indexes at most 32 MiB, and refuses only if it holds more different values than that. A copy has the whole limit, whatever its share of the shards.
 
-**An attempt, undone.** c36e0029 removed the limit, and indexed the values in runs of 1 MiB. That answered the case above, and another in which a copy with one of 64 shards refuses 800 KB. But two million product names then timed out in 32 of 32 searches, where they had got a clear refusal at once. That was [FIND-9](FIND-9.md) again, and the worse of the two.
+| also weighed | why not |
+| --- | --- |
+| Remove the limit, and index in runs of 1 MiB. Built as c36e0029. | Two million product names timed out in 32 of 32 searches, where they had got a clear refusal at once. |
+| Count each value once, and keep an index for each segment. | The indexes of a search that passes would not fit the cache, so it would time out too. |
+| One index for all of a node's segments. | Each write with a new value would have it built again. |
+| Sum the copies' counts at the entry, so that all placements refuse alike. | Shards share values, so that needs a sketch in every part, only to refuse searches that can be answered. |
 
-**Test.** `KeywordQueryTest.aValueThatManySegmentsHaveCountsOnce` is expected to fail.
+**Cost.** Past 32 MiB of stored values, the first search of each version merges them, and a segment asks the index of each segment that it shares values with. A collection that is past the limit is now answered while no node holds 32 MiB of it.
+
+**Test.** In `KeywordQueryTest`, `aValueThatManySegmentsHaveCountsOnce` compares hits and scores with those of the same rows under short values, and `aCopyWithFewOfTheShardsHasTheWholeLimit` is the second case. Both failed without the fix. The two million names are still refused at once.

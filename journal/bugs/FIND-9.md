@@ -10,4 +10,4 @@
 
 **Test.** `KeywordQueryTest.deadRowsDoNotCountTowardsTheLimit`. With dead rows counted, its search of 100 live rows got "words are looked for in at most 33554432 bytes".
 
-**Cost.** Until such a field is compacted, the first search of each version reads its column, and indexes a segment anew if more of its values have died. A value still counts once in each segment: see [FIND-10](FIND-10.md).
+**Cost.** Until such a field is compacted, the first search of each version reads its column, and indexes a segment anew if more of its values have died. A value still counted once in each segment, which was [FIND-10](FIND-10.md).

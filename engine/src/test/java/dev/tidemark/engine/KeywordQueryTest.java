@@ -1,14 +1,20 @@
 package dev.tidemark.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
-import dev.tidemark.known.KnownBug;
+import dev.tidemark.api.SearchResponse;
 import dev.tidemark.model.ShardSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -99,30 +105,91 @@ class KeywordQueryTest extends ShelfTest {
   }
 
   @Test
-  @KnownBug(id = "FIND-10", fails = "make it a text field")
-  void aValueThatManySegmentsHaveCountsOnce() {
-    String pad = " elm".repeat(999);
-    for (int seal = 0; seal < 90; seal++) {
-      int from = 100 * seal;
-      shelf.seal(
-          rows(
-              IntStream.range(0, 100)
-                  .mapToObj(n -> "{'id':'%d','brand':'oak %d%s'}".formatted(from + n, n, pad))
-                  .toArray(String[]::new)));
+  void aValueThatManySegmentsHaveCountsOnce() throws IOException {
+    try (var plain = new Shelf(Engine.configured(), Samples.rules(4), folder)) {
+      sealWithLongValuesAndShort(plain);
+      assertAnswersAsFor(plain);
     }
-    assertThat(shelf.search(shelf.slice(), OAK).total()).isEqualTo(9_000);
+  }
+
+  private void sealWithLongValuesAndShort(Shelf plain) {
+    String pad = " elm".repeat(999);
+    var random = new SplittableRandom(1);
+    for (int seal = 0; seal < 45; seal++) {
+      var lines = new ArrayList<String>();
+      for (int row = 0; row < 120; row++) {
+        String values =
+            random
+                .ints(2, 0, 20 + 10 * seal)
+                .mapToObj(n -> "'%s%s'".formatted(nameOf(n), "%1$s"))
+                .collect(joining(","));
+        lines.add("{'id':'%d','brand':[%s]}".formatted(random.nextInt(200_000), values));
+      }
+      seal(shelf, lines, pad);
+      seal(plain, lines, " elm");
+    }
+    for (int seal = 0; seal < 45; seal++) {
+      int from = 1_000_000 + 100 * seal;
+      List<String> lines =
+          IntStream.range(0, 100)
+              .mapToObj(n -> "{'id':'%d','brand':'%s%%s'}".formatted(from + n, nameOf(n)))
+              .toList();
+      seal(shelf, lines, pad);
+      seal(plain, lines, " elm");
+    }
+  }
+
+  private void assertAnswersAsFor(Shelf plain) {
+    Slice crowded = shelf.slice();
+    Slice roomy = plain.slice();
+    SearchRequest page = OAK.toBuilder().limit(1_000).select(List.of()).build();
+    for (SearchRequest.Builder search :
+        List.of(
+            page.toBuilder(),
+            page.toBuilder().query("walnut 307 "),
+            page.toBuilder().query("3"),
+            page.toBuilder().query("walnot 44 "),
+            page.toBuilder().query(null).text("walnut 301"),
+            page.toBuilder().query(null).phrases(List.of("oak 42")))) {
+      SearchResponse answer = shelf.search(crowded, search.build());
+      assertThat(answer.hits()).isNotEmpty();
+      assertThat(answer.hits()).isEqualTo(plain.search(roomy, search.build()).hits());
+      assertThat(answer.total()).isEqualTo(plain.search(roomy, search.build()).total());
+    }
+  }
+
+  private static String nameOf(int value) {
+    return (value % 2 == 0 ? "oak " : "walnut ") + value;
+  }
+
+  private void seal(Shelf into, List<String> lines, String pad) {
+    into.seal(rows(lines.stream().map(line -> line.formatted(pad)).toArray(String[]::new)));
   }
 
   @Test
-  void pastTheLimitEveryCopyRefusesAtOnce() {
+  void aCopyWithFewOfTheShardsHasTheWholeLimit() throws IOException {
+    try (var wide = new Shelf(Engine.configured(), Samples.rules(64), folder)) {
+      List<String> lines =
+          IntStream.range(0, 20_000)
+              .filter(id -> ShardHash.shard(Integer.toString(id).getBytes(UTF_8), 64) == 1)
+              .mapToObj(id -> "{'id':'%d','brand':'oak %d%%s'}".formatted(id, id % 300))
+              .toList();
+      seal(wide, lines, " elm".repeat(999));
+      ShardSet held = ShardSet.of(1);
+      Query query = Query.compile(wide.spec(), OAK);
+
+      Partial part = wide.slice(held, null).search(query, held, Shelf.noDeadline());
+      assertThat(part.levels().getFirst().total()).isEqualTo(lines.size());
+    }
+  }
+
+  @Test
+  void pastTheLimitItIsRefusedBeforeAnythingIsIndexed() {
     int count = Limits.MAX_SEARCHED_KEYWORD_BYTES / 4_000 / 2 * 11 / 10;
     seal(0, count);
     seal(count, count);
-    Query query = Query.compile(shelf.spec(), OAK);
 
-    for (ShardSet held : new ShardSet[] {shelf.spec().allShards(), ShardSet.of(1)}) {
-      assertThatThrownBy(() -> shelf.slice(held, null).search(query, held, Shelf.noDeadline()))
-          .hasMessageContaining("make it a text field");
-    }
+    assertThatThrownBy(() -> shelf.search(shelf.slice(), OAK))
+        .hasMessageContaining("make it a text field");
   }
 }

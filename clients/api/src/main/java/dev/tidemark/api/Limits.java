@@ -15,7 +15,7 @@ public final class Limits {
 
   public static final int MAX_ROW_BYTES = 1 << 20;
 
-  /** Of the keyword values that a query looks for words in, counting each once in a segment. */
+  /** Of the different keyword values that a query looks for words in, on one node. */
   public static final int MAX_SEARCHED_KEYWORD_BYTES = 32 << 20;
 
   public static final int MAX_BATCH_ROWS = 200_000;

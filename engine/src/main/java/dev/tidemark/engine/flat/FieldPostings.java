@@ -11,13 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the {@link PostingList}s of a query's words in one field of one segment.
  *
- * @param values a part of a keyword's column. Its index lists values, each of which has rows of its
- *     own.
+ * @param values for a keyword. Its index lists values, each of which has rows of its own.
  * @param recount null unless the index has format 2
  */
 record FieldPostings(
     TextIndex index,
-    @Nullable ColumnPart values,
+    @Nullable ValueWords values,
     LengthNorms norms,
     @Nullable Recount recount,
     Scratch scratch) {
@@ -133,10 +132,11 @@ record FieldPostings(
             : new MarkedPostings(rowsWith(joined, values), null, norms));
   }
 
-  private RowSet rowsWith(RowSet some, ColumnPart part) {
+  private RowSet rowsWith(RowSet some, ValueWords words) {
+    ColumnPart part = words.part();
     RowSet rows = scratch.emptySet(part.segmentRows());
     for (int value = some.next(0); value != CandidateSource.END; value = some.next(value + 1)) {
-      rows.addAll(part.rowsOf(value + 1), scratch.block);
+      words.withOrdinal(value, ordinal -> rows.addAll(part.rowsOf(ordinal), scratch.block));
     }
     return rows;
   }
@@ -156,10 +156,12 @@ record FieldPostings(
       return;
     }
     matching.forEach(
-        value -> {
-          int size = values.column().start(value + 2) - values.column().start(value + 1);
-          found.accept(streamed(size, () -> CandidateSource.scoredAlike(values.rowsOf(value + 1))));
-        });
+        value -> values.withOrdinal(value, it -> found.accept(rowsOf(values.part(), it))));
+  }
+
+  private PostingList rowsOf(ColumnPart part, int ordinal) {
+    int size = part.column().start(ordinal + 1) - part.column().start(ordinal);
+    return streamed(size, () -> CandidateSource.scoredAlike(part.rowsOf(ordinal)));
   }
 
   private PostingList streamed(long size, Supplier<CandidateSource> rows) {

@@ -2,7 +2,6 @@ package dev.tidemark.engine.flat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.SparseFixedBitSet;
@@ -18,10 +17,9 @@ final class KeywordPostings implements PostingList {
   /** How many more of a row's values have the term. Set 0 has the lowest binary digit. */
   private final List<SparseFixedBitSet> repeats = new ArrayList<>(0);
 
-  KeywordPostings(TextMatcher values, ColumnPart part) {
-    rows = new SparseFixedBitSet(part.segmentRows());
-    IntConsumer adder = this::add;
-    values.forEach(value -> part.forEachRow(value + 1, value + 2, adder));
+  KeywordPostings(TextMatcher values, ValueWords words) {
+    rows = new SparseFixedBitSet(words.part().segmentRows());
+    words.forEachRow(values, this::add);
   }
 
   private void add(int row) {

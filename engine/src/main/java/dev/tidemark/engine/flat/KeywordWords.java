@@ -7,14 +7,20 @@ import dev.tidemark.engine.Query;
 import dev.tidemark.engine.flat.SearchedFields.Searched;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The indexes of the words in keywords' values, for one search. No segment stores one: each is
  * built when a query first looks in that field, and kept in the {@link SearchCache}.
+ *
+ * <p>Each part of a column has an index of all its values, unless together they would pass the
+ * limit. Then only the values of live rows are indexed, and each {@linkplain SharedValues once}. So
+ * neither rewritten rows nor many segments get a search refused ({@code KeywordQueryTest}).
  */
 final class KeywordWords {
   /** Larger values are indexed one segment at a time, where a search may take much heap. */
@@ -28,17 +34,20 @@ final class KeywordWords {
    */
   private record Key(Object values, int place, @Nullable BitSet only) {}
 
-  /** The values of a column that live rows have, from 0, and their length. */
-  private record Live(BitSet values, long bytes) {}
+  private record SharedKey(Object slice, int place) {}
 
-  private record LiveKey(Object slice, int segment, int place, int offset) {}
+  /** A part of a column, in the slice's segment of this number. */
+  private record Source(int segment, ColumnPart part) {}
+
+  /** The parts of one field that are not small, and how they share their values. */
+  private record Shared(List<Source> sources, SharedValues values) {}
 
   private final SearchedSegments slice;
   private final SearchCache cache;
   private final HeapAllowance heap;
 
-  /** Each segment's place in the slice, if only live rows' values are within the limit. */
-  private final IdentityHashMap<OpenSegment, Integer> crowded = new IdentityHashMap<>(0);
+  /** By the place of a field. It is empty unless the stored values pass the limit. */
+  private final Map<Integer, Shared> crowded = new HashMap<>(0);
 
   KeywordWords(SearchedSegments slice, SearchCache cache, HeapAllowance heap) {
     this.slice = slice;
@@ -46,41 +55,28 @@ final class KeywordWords {
     this.heap = heap;
   }
 
-  /**
-   * Refuses a query whose indexes would take seconds to build, judging all shards by these. Only
-   * live rows count, or a rewrite of the rows got it refused until a compaction ({@code
-   * KeywordQueryTest}).
-   */
-  void checkLimit(Query query) {
-    long limit =
-        (long) Limits.MAX_SEARCHED_KEYWORD_BYTES * slice.shards().size() / query.spec().shards();
-    List<OpenSegment> segments = slice.segments();
+  /** Refuses a query whose indexes would take seconds to build, and not fit the cache. */
+  void checkLimit(Query query, Runnable checkDeadline) {
     List<Searched> keywords =
         SearchedFields.of(query).stream()
             .filter(each -> each.field().type() == FieldType.KEYWORD)
             .toList();
     long stored = 0;
     for (Searched searched : keywords) {
-      for (OpenSegment segment : segments) {
-        ColumnReader column = segment.rows.reader(searched.place());
-        for (int part = 0; part < column.parts(); part++) {
-          stored += column.part(part).column().values().totalLength();
-        }
+      for (Source source : largeParts(searched.place())) {
+        stored += source.part.column().values().totalLength();
       }
     }
-    if (stored <= limit) {
+    if (stored <= Limits.MAX_SEARCHED_KEYWORD_BYTES) {
       return;
     }
-    segments.forEach(segment -> crowded.put(segment, crowded.size()));
     long bytes = 0;
     for (Searched searched : keywords) {
-      for (int at = 0; at < segments.size() && bytes <= limit; at++) {
-        ColumnReader column = segments.get(at).rows.reader(searched.place());
-        for (int part = 0; part < column.parts(); part++) {
-          bytes += liveIn(at, searched.place(), column.part(part)).bytes;
-        }
-      }
-      if (bytes > limit) {
+      List<Source> sources = largeParts(searched.place());
+      SharedValues values = share(searched.place(), sources, checkDeadline);
+      crowded.put(searched.place(), new Shared(sources, values));
+      bytes += values.bytes();
+      if (bytes > Limits.MAX_SEARCHED_KEYWORD_BYTES) {
         throw Checks.bad(
             ("words are looked for in at most %d bytes of different keyword values, and %s passes"
                     + " that: leave it out of weights, or make it a text field in a draft")
@@ -90,16 +86,47 @@ final class KeywordWords {
     }
   }
 
-  private Live liveIn(int at, int place, ColumnPart part) {
-    var key = new LiveKey(slice.identity, at, place, part.offset());
-    Live known = cache.find(key, Live.class);
+  private List<Source> largeParts(int place) {
+    var sources = new ArrayList<Source>();
+    for (int at = 0; at < slice.segments().size(); at++) {
+      ColumnReader column = slice.segments().get(at).rows.reader(place);
+      for (int number = 0; number < column.parts(); number++) {
+        if (!isSmall(column.part(number))) {
+          sources.add(new Source(at, column.part(number)));
+        }
+      }
+    }
+    return sources;
+  }
+
+  private static boolean isSmall(ColumnPart part) {
+    return part.column().values().totalLength() <= SMALL_BYTES;
+  }
+
+  private SharedValues share(int place, List<Source> sources, Runnable checkDeadline) {
+    var key = new SharedKey(slice.identity, place);
+    SharedValues known = cache.find(key, SharedValues.class);
     if (known != null) {
       return known;
     }
     heap.requireUnlimited();
-    OpenSegment segment = slice.segments().get(at);
+    var live = new ArrayList<BitSet>();
+    for (Source source : sources) {
+      checkDeadline.run();
+      live.add(liveIn(source));
+    }
+    List<Column> columns = sources.stream().map(source -> source.part.column()).toList();
+    var values = SharedValues.of(columns, live, Limits.MAX_SEARCHED_KEYWORD_BYTES, checkDeadline);
+    cache.keep(key, values, values.heapBytes());
+    return values;
+  }
+
+  /** The values that live rows have, from 0. */
+  private BitSet liveIn(Source source) {
+    OpenSegment segment = slice.segments().get(source.segment);
+    ColumnPart part = source.part;
     Column column = part.column();
-    BitSet dead = slice.deadIn(at);
+    BitSet dead = slice.deadIn(source.segment);
     var values = new BitSet();
     ShardSet shards = segment.piece.shards();
     for (int index = 0; index < column.rows(); index++) {
@@ -110,33 +137,55 @@ final class KeywordWords {
         }
       }
     }
-    var live = new Live(values, values.stream().mapToLong(column.values()::length).sum());
-    cache.keep(key, live, values.size() / Byte.SIZE);
-    return live;
+    return values;
   }
 
-  /** An index of a part's values, whose row 0 is ordinal 1. It may lack those of dead rows. */
-  TextIndex of(OpenSegment segment, int place, ColumnPart part) {
-    Column column = part.column();
-    boolean small = column.values().totalLength() <= SMALL_BYTES;
-    Integer at = small ? null : crowded.get(segment);
+  /** Indexes that together have each value of a segment's live rows once. */
+  List<ValueWords> of(OpenSegment segment, int place) {
+    var indexes = new ArrayList<ValueWords>();
+    ColumnReader column = segment.rows.reader(place);
+    Shared shared = crowded.get(place);
+    for (int number = 0; number < column.parts(); number++) {
+      ColumnPart part = column.part(number);
+      if (shared == null || isSmall(part)) {
+        indexes.add(new ValueWords(indexOf(segment, place, part, null), part.column(), part));
+      }
+    }
+    for (int at = 0; shared != null && at < shared.sources.size(); at++) {
+      if (slice.segments().get(shared.sources.get(at).segment).equals(segment)) {
+        addShared(shared, at, place, indexes);
+      }
+    }
+    return indexes;
+  }
+
+  private void addShared(Shared shared, int at, int place, List<ValueWords> indexes) {
+    var owners = (BitSet) shared.values.lenders().get(at).clone();
+    owners.set(at, !shared.values.owned().get(at).isEmpty());
+    for (int each = owners.nextSetBit(0); each >= 0; each = owners.nextSetBit(each + 1)) {
+      Source owner = shared.sources.get(each);
+      OpenSegment segment = slice.segments().get(owner.segment);
+      TextIndex index = indexOf(segment, place, owner.part, shared.values.owned().get(each));
+      indexes.add(new ValueWords(index, owner.part.column(), shared.sources.get(at).part));
+    }
+  }
+
+  private TextIndex indexOf(
+      OpenSegment segment, int place, ColumnPart part, @Nullable BitSet only) {
     Layer.Cells cells = part.cells();
     var key =
-        new Key(
-            cells == null ? segment.piece.content().rows() : cells.identity(),
-            place,
-            at == null ? null : liveIn(at, place, part).values);
+        new Key(cells == null ? segment.piece.content().rows() : cells.identity(), place, only);
     TextIndex known = cache.find(key, TextIndex.class);
     if (known != null) {
       return known;
     }
-    if (small) {
-      return build(key, column);
+    if (isSmall(part)) {
+      return build(key, part.column());
     }
     heap.requireUnlimited();
     synchronized (cache.largeBuild) {
       known = cache.find(key, TextIndex.class);
-      return known != null ? known : build(key, column);
+      return known != null ? known : build(key, part.column());
     }
   }
 

@@ -175,7 +175,7 @@ final class QueryPlan {
   }
 
   /**
-   * One for each part of a keyword's column, and none for a text that the segment is older than.
+   * One for each index of a keyword's values, and none for a text that the segment is older than.
    */
   private FieldPostings[] open(
       Searched searched,
@@ -191,15 +191,9 @@ final class QueryPlan {
             new FieldPostings(index, null, norms, context.recountOf(segment, index), scratch)
           };
     }
-    ColumnReader values = segment.rows.reader(searched.place());
-    var byPart = new FieldPostings[values.parts()];
-    for (int number = 0; number < byPart.length; number++) {
-      ColumnPart part = values.part(number);
-      TextIndex index = context.wordsOf(segment, searched.place(), part);
-      byPart[number] =
-          new FieldPostings(index, part, norms, context.recountOf(segment, index), scratch);
-    }
-    return byPart;
+    return context.wordsOf(segment, searched.place()).stream()
+        .map(words -> new FieldPostings(words.index(), words, norms, null, scratch))
+        .toArray(FieldPostings[]::new);
   }
 
   private void open(InField each, FieldPostings field, Consumer<Postings> found) {

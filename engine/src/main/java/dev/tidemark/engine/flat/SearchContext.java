@@ -82,7 +82,7 @@ final class SearchContext {
         (request.query() != null || !request.weights().isEmpty()) && !query.words().isEmpty();
     SegmentSearch search = ranked ? new RankedSearch(this) : new SingleLevelSearch(this);
     if (ranked || query.filtersByWords()) {
-      keywords.checkLimit(query);
+      keywords.checkLimit(query, this::checkDeadline);
     }
     if (!query.promoted().ids().isEmpty()) {
       search = new PromotingSearch(this, search);
@@ -99,9 +99,9 @@ final class SearchContext {
     return words;
   }
 
-  /** The index of the words in one part of a keyword's column. */
-  TextIndex wordsOf(OpenSegment segment, int place, ColumnPart part) {
-    return keywords.of(segment, place, part);
+  /** The indexes of the words in a keyword's column. */
+  List<ValueWords> wordsOf(OpenSegment segment, int place) {
+    return keywords.of(segment, place);
   }
 
   /** What a segment's text index lacks, or null if it {@link TextIndex#hasLengths}. */

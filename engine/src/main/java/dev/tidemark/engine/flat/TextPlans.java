@@ -109,13 +109,10 @@ final class TextPlans {
       Term term, OpenSegment segment, List<Searched> keywords, SearchContext context) {
     var rows = new BitSet();
     for (Searched keyword : keywords) {
-      ColumnReader all = segment.rows.reader(keyword.place());
-      for (int number = 0; number < all.parts(); number++) {
-        ColumnPart part = all.part(number);
-        TextMatcher values =
-            rowsOf(term, context.wordsOf(segment, keyword.place(), part), segment, context);
+      for (ValueWords words : context.wordsOf(segment, keyword.place())) {
+        TextMatcher values = rowsOf(term, words.index(), segment, context);
         if (values != null) {
-          values.forEach(value -> part.forEachRow(value + 1, value + 2, rows::set));
+          words.forEachRow(values, rows::set);
         }
       }
     }
