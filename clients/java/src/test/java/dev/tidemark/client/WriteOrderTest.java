@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,11 +32,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class WriteOrderTest {
   private static final byte[] OLD =
       "{\"id\": \"w\"}\n{\"part\": {\"id\": \"y\"}, \"id\": \"x\"}\n".getBytes(UTF_8);
-
-  private static final LongUnaryOperator REFUSED =
-      _ -> {
-        throw new TidemarkException(ErrorCode.UNAVAILABLE, "refused");
-      };
 
   private final List<String> saved = new CopyOnWriteArrayList<>();
   private final AtomicInteger refusalsLeft = new AtomicInteger(Integer.MAX_VALUE);
@@ -55,6 +49,10 @@ class WriteOrderTest {
       saved.add(isOld ? "old" : "new");
       reply(200, new WriteResponse(7)).take(call);
     }
+  }
+
+  private static long refused() {
+    throw new TidemarkException(ErrorCode.UNAVAILABLE, "refused");
   }
 
   @AfterEach
@@ -100,7 +98,8 @@ class WriteOrderTest {
   @Test
   void aCallWhoseTurnNeverComesTimesOutUnsent() {
     var order = new WriteOrder(Duration.ofNanos(1));
-    Supplier<Long> first = order.enqueue(WriteOrder.idsIn("[unreadable".getBytes(UTF_8)), REFUSED);
+    Supplier<Long> first =
+        order.enqueue(WriteOrder.idsIn("[unreadable".getBytes(UTF_8)), _ -> refused());
     Supplier<Long> next = order.enqueue(Set.of("x"), _ -> 1);
 
     assertThatThrownBy(first::get).isInstanceOf(TidemarkException.class);
@@ -113,11 +112,11 @@ class WriteOrderTest {
     Duration timeout = Duration.ofHours(1);
     var order = new WriteOrder(timeout);
     Supplier<Long> other = order.enqueue(Set.of(savedRow), _ -> 1);
-    Supplier<Long> refused = order.enqueue(Set.of("x", "y"), REFUSED);
+    Supplier<Long> refused = order.enqueue(Set.of("x", "y"), _ -> refused());
     Supplier<Long> last = order.enqueue(Set.of("x"), deadline -> deadline);
     long enqueued = System.nanoTime();
 
-    other.get();
+    var _ = other.get();
     assertThatThrownBy(refused::get).hasMessage("refused");
     assertThat(last.get() - enqueued > timeout.toNanos()).isEqualTo(startsAnew);
   }
