@@ -44,9 +44,6 @@ public final class Unloaded {
   /** A sleeper waits for such a pause in its writes, or until half of it is unseen. */
   private static final long PAUSE_MS = 1_000;
 
-  /** Moves have had this long to make room. */
-  private static final long CORNERED_MS = 10_000;
-
   /** Why no node loads it. */
   private enum Cause {
     ASLEEP,
@@ -59,12 +56,7 @@ public final class Unloaded {
      * Some shard has no copy, and may fit one once its tail is flushed. Its writes go on waiting
      * ({@code MemoryTest}).
      */
-    NO_COPY,
-    /**
-     * Its next step does not fit beside current, though its outcome may fit alone. Its copies are
-     * let go, and it is rewritten in the store.
-     */
-    CORNERED
+    NO_COPY
   }
 
   private final ReplicaSet collection;
@@ -82,8 +74,6 @@ public final class Unloaded {
   private boolean rewriteLacksRoom;
   private boolean awaitsPause;
   private boolean awaited;
-  private boolean cornered;
-  private long corneredAtSeal = -1;
 
   Unloaded(
       ReplicaSet collection,
@@ -106,14 +96,6 @@ public final class Unloaded {
 
   /** To be called in each pass, once it is known what lacks room. */
   void advance() {
-    if (cornered) {
-      cornered = isShrinking() || !collection.state().tail().entries().isEmpty();
-    } else if (isCornered()) {
-      cornered = true;
-      corneredAtSeal = collection.state().counters().seal();
-      skipWrites();
-      rewrite();
-    }
     Cause cause = cause();
     rewriteLacksRoom = false;
     awaitsPause = false;
@@ -135,17 +117,6 @@ public final class Unloaded {
     }
   }
 
-  private boolean isCornered() {
-    Shortage shortage = reservations.shortage();
-    return shortage != null
-        && shortage.lasting()
-        && shortage.waitedMs() >= CORNERED_MS
-        && !collection.isDraft()
-        && !collection.isAsleep()
-        && !collection.state().spec().opaque()
-        && collection.state().counters().seal() > corneredAtSeal;
-  }
-
   /** Whether a next could not be promoted, and would only be abandoned for each rewrite. */
   boolean hasNoCopy() {
     return !collection.isDraft() && cause() == Cause.NO_COPY;
@@ -154,8 +125,6 @@ public final class Unloaded {
   private @Nullable Cause cause() {
     if (collection.isAsleep()) {
       return Cause.ASLEEP;
-    } else if (cornered) {
-      return Cause.CORNERED;
     } else if (collection.isDraft()) {
       return lack() == null ? null : Cause.DRAFT_LACKS_ROOM;
     }
