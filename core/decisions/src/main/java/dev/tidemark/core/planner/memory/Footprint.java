@@ -54,7 +54,7 @@ public final class Footprint {
 
   private record IndexKind(String field, IndexSettings settings) {}
 
-  /** Other settings can multiply an index of vectors by about this much. */
+  /** Another analyzer can multiply an index by about this much. */
   private static final int REBUILT_GROWTH = 10;
 
   /** The same for a tail's whole charge, of which its indexes are about a third. */
@@ -621,17 +621,11 @@ public final class Footprint {
    */
   private static double growthInRebuild(Weight weight, Map<String, IndexSettings> wanted) {
     long outdated = 0;
-    long rows = weight.charge();
-    boolean analyses = false;
     for (Map.Entry<IndexKind, Long> each : weight.indexBytes().entrySet()) {
       IndexKind kind = each.getKey();
-      boolean changes = !kind.settings().equals(wanted.get(kind.field()));
-      outdated += changes ? each.getValue() : 0;
-      analyses |= changes && kind.settings() instanceof IndexSettings.Text;
-      rows -= each.getValue();
+      outdated += kind.settings().equals(wanted.get(kind.field())) ? 0 : each.getValue();
     }
-    double ofText = analyses ? (double) TailSizes.MOST_PER_BYTE_OF_ANY_ANALYZER * rows : 0;
-    return 1 + Math.max((REBUILT_GROWTH - 1.0) * outdated, ofText) / Math.max(1, weight.charge());
+    return 1 + (REBUILT_GROWTH - 1.0) * outdated / Math.max(1, weight.charge());
   }
 
   long largestInput(Waiting change) {
