@@ -31,9 +31,6 @@ public final class WriteAdmission {
   /** Bounds the refusals that are remembered. */
   private static final int MAX_REFUSED = 16;
 
-  /** Rows leave this much for each of them, since a delete may put a revision in its place. */
-  private static final int REVISION_BYTES = 8;
-
   /** Stands for the keys of a publish or rollback, since no write has an empty one. */
   private static final List<String> SWITCH = List.of("");
 
@@ -177,7 +174,6 @@ public final class WriteAdmission {
         shards ->
             rows
                 ? footprint.withPatchRoom(contents, shards)
-                    + REVISION_BYTES * footprint.ofNewest(shards).wholeRows()
                 : Footprint.charge(contents, footprint.inNewestSpec(shards)),
         shards -> footprint.largestCharge(contents, shards),
         shards -> rows ? 0 : waitingDeletes(contents, footprint.inNewestSpec(shards)));
