@@ -109,6 +109,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One job replays many deletes by filter](replaying-deletes.md): a publish whose cost grew with their square, and where old revisions go.
 - [A small write is an entry in a tail](the-tail.md): a version as a base and a length, and charging without credit.
 - [When a copy indexes its tail](tail-on-a-copy.md): at once, in spare time, or when a search asks.
+- [Turning without room](turning-without-room.md): the one cure that we built for four blocked collections, and why it lost.
 - [Tails on full nodes](tails-on-full-nodes.md): why `prices` collapsed, and merging a tail into its segments.
 - [Tails after a burst](tails-after-a-burst.md): why a failover got writes refused for seconds, and which tails are flushed.
 - [Charging the catalog's heap](catalog-heap.md): the rooms for definitions, collections and copied tails.

@@ -23,4 +23,6 @@ A hold on a collection, or on a node's drafts, is a lease that a load's progress
 
 `AcknowledgedTest` offers rows and deletes to two full nodes, beside searches, restarts, drains, rollbacks and changes of leader. After each of its 300 actions it works out from the log alone that each sleeper fits, and at the end everything must be served. All of 4 seeds failed on the old code. On the first version of the fix 4 of 16 failed, and then none of 40. It has no patches or drafts, and the simulator's other runs do not make this check.
 
+`TailChargesTest` and `SealChargesTest` compare the planner's charges with what the real engine builds, for small writes and for large ones, patches, deletes and rewrites. 500 seeds of the second found no charge too low. It fails if the charge leaves out layers or large rows, and did not notice when we left out what patches add, which is counted twice.
+
 [A whole restore](bugs/ROOM-6.md), and [entries that become a seal](bugs/ROOM-1.md), are still not weighed again.

@@ -16,4 +16,6 @@
 
 Rows that still waited behind next did not count ten times either. The second case of the first test shows that.
 
-**Still open.** A patch that outgrows its estimate needs room for all its rows beside the old ones, and holds up its collection's later writes. 0.4.0 weighed patches [too lightly](ROW-11.md), and an index can grow more than tenfold. `UnbuiltPatchesTest.itIsServedWithoutMoreRoom` and `PatchBeforeRebuildTest.itIsServed` are expected to fail. Storing the rows a segment at a time would show a part of a batch. The version before the patch needs all the old rows, and the one with it all the new, so both are resident unless the collection goes unserved in between. It is `blocked` with the bytes that it lacks, and shards move for it.
+**Still open.** A patch that outgrows its estimate needs room for all its rows beside the old ones, and holds up its collection's later writes. 0.4.0 weighed patches [too lightly](ROW-11.md), and an index can grow more than tenfold. `UnbuiltPatchesTest.itIsServedWithoutMoreRoom` and `PatchBeforeRebuildTest.itIsServed` are expected to fail. Storing the rows a segment at a time would show a part of a batch. The version before the patch needs all the old rows, and the one with it all the new, so both are resident unless the collection goes unserved in between. It is `blocked` with the bytes that it lacks, and shards move for it. `SealChargesTest` shows the growth on the real engine, with short codes that go from `whitespace` to `folded`.
+
+Two cures were built. [Rewriting the collection in the store](../turning-without-room.md) forces a promotion. The commit "Try weighing patches by the most that any analyzer makes of their rows" uses the bound of [ROOM-9](ROOM-9.md). A patch of 64 MB of rows then needed 21 GB, so a rebuild would stop most feeds of patches. The same estimate also says whether a saved sleeper may wake.

@@ -12,4 +12,4 @@
 
 **Tests.** `RoomCheckTest`.
 
-**What is still open.** Such a rollback that an earlier release saved waits until its nodes have more memory. Storing the patched rows would make it fit, but no job rewrites an edition that is not yet in service, and there was no time to build one. `RoomCheckTest` has the expected failure.
+**What is still open.** Such a rollback that an earlier release saved waits until its nodes have more memory. Another rollback also ends the wait, as we saw on real processes. Storing the patched rows in the waiting edition would not do, since their segments must then load beside the ones that it shared with current. [Storing them with the copies let go](../turning-without-room.md) was built and served it, but forces the promotion. `RoomCheckTest` has the expected failure.

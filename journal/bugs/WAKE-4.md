@@ -25,10 +25,19 @@ A sleeper's deletes with revisions get `no_room` while they would cost it its la
 | With the third fix | all 111,000 | 2,000 |
 | With the fourth | | all 115,500 |
 
-We had guessed that the ledger lacked a margin, and meant to let a sleeper wake into the deletes' 2%. That would only have doubled the count. Charging every row for a revision in advance would cost small rows a quarter of their capacity.
+We had guessed that the ledger lacked a margin, and meant to let a sleeper wake into the deletes' 2%. That would only have doubled the count.
 
 **Cost.** Format 7 needs feature level 2, and a pipeline that reads such segments needs this release's library. Its marks and outlying numbers are found by binary searches, which were not timed.
 
 **Tests.** `RewriteSizeTest`, `OffsetsTest` and `WakeRoomTest`.
 
-**What is still open.** A revision is information that its row did not have, of up to 8 bytes. A row with less than that beside its id still grows by such a delete, until the revision expires. `RewriteSizeTest.evenIfThoseHadNothingButIds` is expected to fail. What is left to try is to keep deleted rows' revisions on the nodes' disks.
+**What is still open.** A revision is information that its row did not have, of up to 8 bytes. A row with less than that beside its id still grows by such a delete, until the revision expires. `RewriteSizeTest.evenIfThoseHadNothingButIds` is expected to fail. The commit "Try keeping room for a revision in the place of every row" has rows leave 8 bytes each. On a node of 4 MiB, with rows of 25 bytes:
+
+| | rows taken | deletes taken |
+| --- | --- | --- |
+| `memory` | 149,500 | 9,000 |
+| `memory`, with that room | 115,000 | all |
+| `on_demand` | 146,000 | 13,000 |
+| `on_demand`, with that room | 111,500 | all |
+
+It lost, because the catalog cannot tell a row's id from its values. So every collection of small rows would pay, though nearly none needs the room, and one that is full already gains nothing. What is left to try is to have builders count the rows that need it, or to keep deleted rows' revisions on the nodes' disks.
