@@ -9,7 +9,6 @@ import dev.tidemark.model.Piece;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -25,7 +24,7 @@ final class FilterCandidates {
   private final Collection<RowConditions> filters;
 
   /** Those of the pieces that have shards still to come. */
-  private final Map<PieceRows, FixedBitSet> marks = new IdentityHashMap<>();
+  private final IdentityHashMap<PieceRows, FixedBitSet> marks = new IdentityHashMap<>();
 
   FilterCandidates(List<PieceRows> draft, Collection<RowConditions> filters) {
     this.draft = draft;

@@ -1,5 +1,6 @@
 package dev.tidemark.core.keeper;
 
+import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -20,8 +21,8 @@ final class Width {
   /** A load is slow, and its speed is known, once it has run for this long. */
   static final long SLOW_MS = 1_000;
 
-  /** Each load has a thread. */
-  static final int MOST = 128;
+  /** Each load has a thread. A collection has at most so many shards. */
+  static final int MOST = ShardSet.MAX_SHARDS;
 
   private static final double ABOUT_AS_FAST = 0.8;
 

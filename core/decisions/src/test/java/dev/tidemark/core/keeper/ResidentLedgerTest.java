@@ -102,7 +102,7 @@ class ResidentLedgerTest {
   @Test
   void aLaneWidensWhileItsRequestsAreSlowButNotWhileTheyHang() {
     node.serve(version(1));
-    node.assign(version(1), null, staged(9, names("L", 200)));
+    node.assign(version(1), null, staged(9, names("L", 300)));
     node.pass(Width.SLOW_MS);
     assertThat(node.loads).hasSize(2);
 

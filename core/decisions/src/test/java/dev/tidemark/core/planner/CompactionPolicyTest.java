@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -312,7 +311,7 @@ class CompactionPolicyTest {
   }
 
   @Test
-  void aWideRewriteHasOnlySoManyOutputsOutstanding() {
+  void aWideRewriteRunsOnlySoManyJobsAtOnce() {
     rig.addNodes(1, 10_000 * MB);
     rig.create("shop", 200, 1);
     worker.slots = 200;
@@ -322,7 +321,6 @@ class CompactionPolicyTest {
   }
 
   @Test
-  @KnownBug(id = "LOAD-8", fails = "built during the first load")
   void aWideRewriteNeedsOnlyOneRoundOfLoads() {
     rig.addNodes(1, 10_000 * MB);
     rig.create("shop", 200, 1);

@@ -43,12 +43,16 @@ public final class ObjectTransfer {
     this.object = object;
     this.sink = sink;
     long length = object.length();
-    int forSpeed = Math.clamp(length / MIN_RANGE_BYTES, 1, Streams.PER_OBJECT);
-    int count = Math.clamp(Math.ceilDiv(length, MAX_RANGE_BYTES), forSpeed, MAX_RANGES);
+    int count = Math.clamp(Math.ceilDiv(length, MAX_RANGE_BYTES), streamsFor(object), MAX_RANGES);
     long each = length / count;
     for (int i = 1; i <= count; i++) {
       ranges.add(new TransferRange((i - 1) * each, i == count ? length : i * each));
     }
+  }
+
+  /** How many threads read an object side by side. */
+  public static int streamsFor(StoredObject object) {
+    return Math.clamp(object.length() / MIN_RANGE_BYTES, 1, Streams.PER_OBJECT);
   }
 
   public static ObjectTransfer into(StoredObject object, byte[] target) {

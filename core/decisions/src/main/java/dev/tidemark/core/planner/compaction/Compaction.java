@@ -183,19 +183,19 @@ public final class Compaction {
    * has none left stays, so that shards are moved for it.
    */
   public void unfit(Waiting change, long lack) {
-    CollectionState state = collection.state();
-    boolean ordered =
-        Footprint.inputs(change)
-            .flatMap(id -> state.current().piece(id).stream())
-            .anyMatch(
-                piece ->
-                    !piece.isSummary() && piece.segment().change() <= state.counters().rewrite());
-    if (!ordered || Footprint.cutsByShards(change)) {
+    if (!isOrdered(collection.state(), change) || Footprint.cutsByShards(change)) {
       unfit.add(new Situation.Unfit(change, room() + lack));
       hasNews = true;
       proposed.clear();
       losses.discard(change);
     }
+  }
+
+  static boolean isOrdered(CollectionState state, Waiting compaction) {
+    return Footprint.inputs(compaction)
+        .flatMap(id -> state.current().piece(id).stream())
+        .anyMatch(
+            piece -> !piece.isSummary() && piece.segment().change() <= state.counters().rewrite());
   }
 
   /** Whether the last survey is out of date. */

@@ -11,6 +11,10 @@ import java.util.stream.Stream;
 /**
  * Bounds one collection's outputs, which wait in the store until there is room to stage them.
  *
+ * <p>The outputs of an ordered compaction and new indexes do not count while they only wait to be
+ * loaded, since there are no more of them than segments. When they did, such a rewrite took one
+ * round of its slowest load for each 64 ({@code CompactionPolicyTest}).
+ *
  * <p>An output that lacks room for good is <em>stuck</em>, and holds back only more of its own
  * kind: indexes of the same field, or ordered compactions that free nothing. With one bound for
  * all, stuck indexes stopped the compactions that would have made their room ({@code
@@ -22,14 +26,16 @@ final class Outstanding {
   private final List<Waiting> stuckCompactions = new ArrayList<>();
   private final Map<String, List<Waiting.Swap>> stuckIndexes = new HashMap<>();
 
-  /** The jobs that run, and the outputs that will get their turn. */
+  /** The jobs that run, and the outputs that will get their turn and that nobody ordered. */
   private int underWay;
 
   Outstanding(Situation now) {
     underWay = now.running().size();
     for (Waiting change : now.state().behindNext()) {
       if (!now.conditions().lackingRoom().contains(change.number())) {
-        underWay += change instanceof Waiting.Seal ? 0 : 1;
+        boolean counts =
+            change instanceof Waiting.Compaction && !Compaction.isOrdered(now.state(), change);
+        underWay += counts ? 1 : 0;
       } else if (change instanceof Waiting.Swap swap) {
         stuckIndexes.computeIfAbsent(swap.index().field(), _ -> new ArrayList<>()).add(swap);
       } else {

@@ -1,5 +1,6 @@
 package dev.tidemark.store.cache;
 
+import dev.tidemark.model.ShardSet;
 import java.util.OptionalDouble;
 
 /**
@@ -13,7 +14,7 @@ import java.util.OptionalDouble;
  * PrefetchWidthTest}).
  */
 final class PrefetchWidth {
-  static final int MOST = 64;
+  static final int MOST = ShardSet.MAX_SHARDS;
   private static final long FIRST_RETRY_MS = 600;
   private static final long LONGEST_RETRY_MS = 10_000;
 

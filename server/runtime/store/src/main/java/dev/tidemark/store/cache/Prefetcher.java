@@ -1,6 +1,7 @@
 package dev.tidemark.store.cache;
 
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.ObjectTransfer;
 import dev.tidemark.store.StreamMeter;
 import java.io.IOException;
 import java.util.HashMap;
@@ -24,6 +25,9 @@ public final class Prefetcher {
 
   private static final int MAX_WANTED = 8_192;
   private static final long REVIEW_MS = 150;
+
+  /** Each stream has a thread, also while it waits for its turn. */
+  private static final int MAX_STREAMS = 1_024;
 
   private final ObjectCache cache;
   private final StreamMeter meter;
@@ -96,8 +100,10 @@ public final class Prefetcher {
   }
 
   private void start() {
-    while (running.size() < width.get() && !queued.isEmpty()) {
+    int streams = running.keySet().stream().mapToInt(ObjectTransfer::streamsFor).sum();
+    while (running.size() < width.get() && streams < MAX_STREAMS && !queued.isEmpty()) {
       StoredObject object = queued.removeFirst();
+      streams += ObjectTransfer.streamsFor(object);
       var task = new FutureTask<>(() -> fetch(object), true);
       running.put(object, task);
       threads.execute(
