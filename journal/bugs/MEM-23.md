@@ -10,6 +10,8 @@
 
 We had expected this to need a new record. It does not: a stage has no fork to carry anything over from, so its publish takes the rows and positions just as a rollback does. A rollback that keeps the writes behind a blocked switch already went that way. Rewriting the checkpoint in place was passed over, since a fault in that would damage the only copy of those rows.
 
-**Cost.** A refused rollback has workers write a copy of its checkpoint, even if that will not fit either. The copy goes a minute after the last call.
+The first form of this fix was refused for good in a band of fullness, as a tester found. The rollback had room, but its stage lacked spare memory and was never rewritten. Any lack of room now starts the rewrite, and the call keeps to that unless it lacks room too.
+
+**Cost.** If two of its checkpoint's segments share a shard, a refused rollback has workers write a copy of it, even if that will not fit either. The copy goes a minute after the last call.
 
 **Test.** `SwitchesTest.itNeedsNoneForRowsThatItsCheckpointHadReplaced`, which was expected to fail. The simulator now compares such a stage's versions with the checkpoint's rows.

@@ -32,6 +32,7 @@ final class LoadCheck {
     this.sim = sim;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A state that has not changed is the same object.
   void committed() {
     var changed = new ArrayList<Need>();
     for (CollectionState state : sim.log.catalog.collections()) {

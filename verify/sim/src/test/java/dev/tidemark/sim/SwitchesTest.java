@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A switch overwrites only what it saw, and is saved only when it can be served. {@link History}
@@ -426,6 +427,25 @@ class SwitchesTest {
         .isEqualTo(1);
   }
 
+  /** A stage takes only spare memory, so it can lack room though the rollback itself has that. */
+  @ParameterizedTest
+  @ValueSource(ints = {140, 200, 220, 230, 240, 250, 260, 300})
+  void norHoweverFullItsNodesAre(int otherMb) {
+    sim.call(new Call.Create(Client.spec("other", 4, 2), 0));
+    IntStream.range(0, otherMb / 10).forEach(n -> put("other", 10 * n, 10 * n + 10));
+    Runnable writeAll = () -> IntStream.range(0, 5).forEach(n -> put(SHOP, 50 * n, 50 * n + 50));
+    writeAll.run();
+    sim.convergence.require();
+    sim.client.write(SHOP, sim.client.rows(IntStream.range(0, 250), MB, false));
+    sim.await(30_000, () -> sim.state(SHOP).waiting().isEmpty() ? "the write" : null);
+    sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "good", true)));
+    sim.convergence.require();
+    writeAll.run();
+    sim.convergence.require();
+
+    assertThat(rollbacksInTwoMinutes()).isEqualTo(1);
+  }
+
   /** The rows take two fifths of a node. */
   private long rollbacksToRowsThatWereWrittenTwice(boolean compacted) {
     Runnable writeAll = () -> IntStream.range(0, 8).forEach(n -> put(SHOP, 50 * n, 50 * n + 50));
@@ -440,6 +460,10 @@ class SwitchesTest {
     sim.convergence.require();
     writeAll.run();
     sim.convergence.require();
+    return rollbacksInTwoMinutes();
+  }
+
+  private long rollbacksInTwoMinutes() {
     for (int second = 0; second < 120 && sim.tally.rollbacks == 0; second += 10) {
       sim.client.call(steering.guarded(new Call.Rollback(SHOP, "good")), _ -> {}, _ -> {});
       sim.clock.run(10_000);

@@ -10,6 +10,8 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.util.LinkedHashMap;
@@ -34,6 +36,14 @@ import java.util.function.Consumer;
  * </ul>
  */
 final class Rollbacks {
+  /** A call. It {@code keeps} the stranded writes, if there are any that it may. */
+  private record Rollback(
+      CollectionRuntime collection,
+      String checkpoint,
+      SavedRows rows,
+      boolean keeps,
+      Pending waiting) {}
+
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final Checkpoints checkpoints;
@@ -69,37 +79,48 @@ final class Rollbacks {
     if (keeps && state.spec().opaque() && !rows.spec().readsSegmentsOf(state.newestSpec())) {
       throw wouldStrand("they were built for other shards");
     }
-    String name =
-        keeps
-            ? DraftName.publishedStage(collection.name(), checkpoint, through)
-            : DraftName.stage(collection.name(), checkpoint, through);
-    TidemarkException lack = null;
-    if (runtimes.find(name).isEmpty()) {
-      try {
-        collection.writes().admitEdition(rows, null);
-        ReplicaSet replicas = collection.replicas();
-        boolean served = replicas.isCoveredBy(replicas.inSync());
-        if (served && !keeps && rows.storedBeyond(state.current()).isEmpty()) {
-          return save(collection, checkpoint, rows);
-        }
-        begin(new CatalogRecord.Staged(name, checkpoint, !served || keeps, keeps));
-      } catch (TidemarkException refusal) {
-        if (refusal.code() != ErrorCode.NO_ROOM || !mayShrink(rows)) {
-          throw refusal;
-        }
-        name = DraftName.publishedStage(collection.name(), checkpoint, through);
-        if (runtimes.find(name).isEmpty()) {
-          begin(new CatalogRecord.Staged(name, checkpoint, true, keeps));
-        }
-        lack = refusal;
+    var rollback = new Rollback(collection, checkpoint, rows, keeps, waiting);
+    String published = DraftName.publishedStage(collection.name(), checkpoint, through);
+    if (keeps
+        || runtimes.find(published).filter(it -> !it.unloaded().lacksRoomForGood()).isPresent()) {
+      return byStage(published, rollback);
+    }
+    String fixed = DraftName.stage(collection.name(), checkpoint, through);
+    try {
+      return byStage(fixed, rollback);
+    } catch (TidemarkException refusal) {
+      if (refusal.code() == ErrorCode.NO_ROOM && mayShrink(rows)) {
+        runtimes.find(fixed).ifPresent(drop);
+        keep(
+            runtimes
+                .find(published)
+                .orElseGet(
+                    () -> begin(new CatalogRecord.Staged(published, checkpoint, true, false))));
       }
+      throw refusal;
+    }
+  }
+
+  /** Goes on with the stage of that name, which it begins if that is needed and has room. */
+  private OptionalLong byStage(String name, Rollback rollback) {
+    CollectionRuntime collection = rollback.collection;
+    CollectionState state = collection.state();
+    String checkpoint = rollback.checkpoint;
+    SavedRows rows = rollback.rows;
+    boolean keeps = rollback.keeps;
+    if (runtimes.find(name).isEmpty()) {
+      collection.writes().admitEdition(rows, null);
+      ReplicaSet replicas = collection.replicas();
+      boolean served = replicas.isCoveredBy(replicas.inSync());
+      if (served && !keeps && rows.storedBeyond(state.current()).isEmpty()) {
+        return save(collection, checkpoint, rows);
+      }
+      begin(new CatalogRecord.Staged(name, checkpoint, !served || keeps, keeps));
     }
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
     requireIntact(stage, rows);
-    if (lack == null) {
-      Drafts.requireRoom(collection, stage);
-    }
+    Drafts.requireRoom(collection, stage);
     if (keeps
         && state.stranded().stream().anyMatch(it -> stage.losses().isGone(it.content().rows()))) {
       throw wouldStrand("the store has lost a file of theirs");
@@ -118,23 +139,27 @@ final class Rollbacks {
       drop.accept(stage);
       return change;
     }
-    if (lack != null) {
-      throw lack;
+    if (!DraftName.isFixedStage(name) && !keeps && planner.now() >= rollback.waiting.deadline) {
+      // It was begun for lack of room, which is the truer answer for as long as that lasts.
+      collection.writes().admitEdition(SavedRows.of(stage.state()), stage.replicas());
     }
-    return notYet(waiting, "the nodes are still loading checkpoint " + checkpoint);
+    return notYet(rollback.waiting, "the nodes are still loading checkpoint " + checkpoint);
   }
 
   /** Whether some of its segments may hide rows of others. */
   private static boolean mayShrink(SavedRows rows) {
+    List<ShardSet> shards =
+        rows.pieces().stream().filter(it -> !it.isSummary()).map(Piece::shards).toList();
     return !rows.spec().opaque()
-        && rows.pieces().stream().filter(it -> !it.isSummary()).count() > 1;
+        && shards.stream().mapToInt(ShardSet::size).sum()
+            > shards.stream().reduce(ShardSet.EMPTY, ShardSet::union).size();
   }
 
-  private void begin(CatalogRecord.Staged staged) {
+  private CollectionRuntime begin(CatalogRecord.Staged staged) {
     planner.record(staged);
     CollectionRuntime stage = runtimes.add(staged.name());
     stage.replicas().wake();
-    keep(stage);
+    return stage;
   }
 
   private OptionalLong notYet(Pending waiting, String why) {

@@ -325,6 +325,11 @@ public final class Unloaded {
             Stream.ofNullable(reservations.shortage()).filter(it -> ofPipeline && it.lasting())));
   }
 
+  /** Whether it has such a lack, and is not about to need less. */
+  public boolean lacksRoomForGood() {
+    return lackForAll() != null && !isShrinking();
+  }
+
   private static @Nullable Shortage firstLongOf(Stream<Shortage> shortages) {
     return shortages.filter(each -> each.waitedMs() >= LACKING_MS).findFirst().orElse(null);
   }
