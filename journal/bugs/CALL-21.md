@@ -32,7 +32,7 @@ A node can wait only for a hang-up that has reached it. The rest was recorded as
 | Fence the older write when a newer one overtakes it. | Beside a feed of prices, no large write would ever be saved. |
 | Have writes wait for an unanswered delete by filter, publish, rollback or drop too. | Those can be slow and name no rows, so each would stop the collection's plain writes for as long. |
 
-**Cost.** Through one node, a row gets one plain write for each commit. A small plain write waits for a large one that has its row, and gets 429 after 10 s. A node reads the ids of plain writes that overlap in time, and keeps four bytes for each.
+**Cost.** Through one node, a row gets one plain write for each commit. A small plain write waits for a large one that has its row, and gets 429 after 10 s. A node reads the ids of plain writes that overlap in time, and keeps eight bytes for each.
 
 **Test.** `PlainWriteOrderTest`.
 

@@ -15,3 +15,7 @@
 ## A bad body could end the node
 
 The same tester found a second fault of that fix, also of rank 2. To compare ids, the node read bodies that nobody had checked, with a parser that keeps every key of an object. One object of a million keys took twelve times its 12 MB, and two of them ended a node of the manual's size. `RevisedDeletes` read such bodies in the same way. Both now keep no keys, and the worker still refuses repeated ones. `LineIdsTest` reads that body on a small heap.
+
+## Batches that shared no row
+
+Ids were compared by `String.hashCode`. Two batches of 100,000 ids nearly always have such a hash in common, so parallel loads would go one at a time. This was a lead from reading, and is shown by two ids that collide. The hashes now have 64 bits.

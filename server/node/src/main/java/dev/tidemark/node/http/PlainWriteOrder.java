@@ -3,9 +3,11 @@ package dev.tidemark.node.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tidemark.api.LineIds;
+import dev.tidemark.engine.RowTable;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -16,7 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +112,11 @@ final class PlainWriteOrder {
     private final @Nullable String key;
     private final byte[] body;
 
-    /** Sorted, and read only once another call overlaps this. A collision costs only a wait. */
-    private int @Nullable [] idHashes;
+    /**
+     * Sorted, and read only once another call overlaps this. With 32 bits, any two large batches
+     * would seem to share a row.
+     */
+    private long @Nullable [] idHashes;
 
     Write(Request request) {
       key = request.idempotencyKey();
@@ -133,16 +138,18 @@ final class PlainWriteOrder {
           .join();
     }
 
-    private synchronized int[] idHashes() {
+    private synchronized long[] idHashes() {
       if (idHashes == null) {
-        IntStream.Builder hashes = IntStream.builder();
-        var _ = LineIds.read(body, id -> hashes.add(id.hashCode()));
+        LongStream.Builder hashes = LongStream.builder();
+        var _ =
+            LineIds.read(
+                body, id -> hashes.add(RowTable.hashOf(id.getBytes(StandardCharsets.UTF_8))));
         idHashes = hashes.build().sorted().toArray();
       }
       return idHashes;
     }
 
-    private static boolean intersect(int[] some, int[] others) {
+    private static boolean intersect(long[] some, long[] others) {
       return some.length > others.length
           ? intersect(others, some)
           : Arrays.stream(some).anyMatch(hash -> Arrays.binarySearch(others, hash) >= 0);

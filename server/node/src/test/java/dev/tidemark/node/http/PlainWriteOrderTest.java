@@ -30,7 +30,7 @@ class PlainWriteOrderTest {
   private final Socket givenUp;
 
   PlainWriteOrderTest() throws Exception {
-    givenUp = node.open(TestServer.request(ROWS, "{\"id\": \"z\"}\n" + ROW, "Idempotency-Key: k"));
+    givenUp = node.open(TestServer.request(ROWS, "{\"id\": \"Aa\"}\n" + ROW, "Idempotency-Key: k"));
     slowHasCome.get(30, TimeUnit.SECONDS);
   }
 
@@ -69,7 +69,7 @@ class PlainWriteOrderTest {
   void otherRowsItsOwnRepeatAndCallersWithTokensDoNotWait() {
     assertThat(
             List.of(
-                node.send(ROWS, "{\"id\": \"b\"}"),
+                node.send(ROWS, "{\"id\": \"BB\"}"), // It has the hash code of "Aa".
                 node.send("POST /v1/collections/other/rows", ROW),
                 node.send(ROWS, ROW, "Idempotency-Key: k"),
                 node.send(ROWS, ROW, "Idempotency-Key: j", "Tidemark-Write-Token: 1.1")))
