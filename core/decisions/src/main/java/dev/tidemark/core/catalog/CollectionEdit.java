@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -398,14 +399,15 @@ final class CollectionEdit {
    * those of the draft's {@code own} sources.
    */
   void unfollow(long from, List<String> own) {
+    List<Waiting.Seal> rest =
+        before.sealsBehindNext().stream().filter(seal -> seal.number() >= from).toList();
     List<Waiting.Seal> dropped =
-        before.sealsBehindNext().stream()
-            .filter(seal -> seal.number() >= from && seal.isFollowed())
-            .toList();
+        rest.getFirst().isFollowed()
+            ? rest.stream().filter(Waiting.Seal::isFollowed).toList()
+            : UnmarkedSeals.followedFrom(before, from).orElseThrow();
     sources = Followed.ofAll(dropped).undo(sources, own);
-    waiting.removeIf(
-        change ->
-            change instanceof Waiting.Seal seal && seal.number() >= from && seal.isFollowed());
+    Set<Long> numbers = dropped.stream().map(Waiting.Seal::number).collect(Collectors.toSet());
+    waiting.removeIf(change -> change instanceof Waiting.Seal && numbers.contains(change.number()));
     if (dropped.getLast().number() == lastSeal) {
       // Searches and publishes wait for a version with that number.
       waiting.add(new Waiting.Seal(lastSeal, List.of()));

@@ -4,6 +4,7 @@ import static dev.tidemark.core.planner.Rig.MB;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
@@ -28,14 +29,22 @@ final class OlderCatalog {
 
   /** Saves one line, which is an edit or not. */
   Content save(String collection, int edits) {
-    long id = catalog.collection(collection).orElseThrow().spec().id();
-    String file = new FileName(id, catalog.uploadEpoch(), "old" + ++files).toString();
-    var content =
-        new Content(ShardSet.of(0), 1, edits, new StoredObject(file, 0, 100, 0), List.of(), edits);
+    Content content = content(collection, edits);
     log(
         new CatalogRecord.Saved(
             collection, new Change.Seal(List.of(content)), List.of(), 0, List.of()));
     return content;
+  }
+
+  Content content(String collection, int edits) {
+    long id = state(collection).spec().id();
+    String file = new FileName(id, catalog.uploadEpoch(), "old" + ++files).toString();
+    return new Content(
+        ShardSet.of(0), 1, edits, new StoredObject(file, 0, 100, 0), List.of(), edits);
+  }
+
+  CollectionState state(String collection) {
+    return catalog.collection(collection).orElseThrow();
   }
 
   Rig upgrade() {

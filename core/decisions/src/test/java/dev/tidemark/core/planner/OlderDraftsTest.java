@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
@@ -14,6 +15,8 @@ import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Piece;
@@ -120,16 +123,90 @@ class OlderDraftsTest {
   }
 
   @Test
-  @KnownBug(id = "ROW-37", fails = "make the draft again")
   void aBlockedOneIsPublishedByDiscarding() {
-    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.LONG), true, true));
-    old.save("shop", 0);
-    old.log(new CatalogRecord.Followed(DRAFT, Map.of("feed", 2L), false));
+    draftThatFollows();
+    follow(Map.of("feed", 2L));
+    Content own = old.save(DRAFT, 0);
+    convert(follow(Map.of("feed", 3L)));
+
+    Rig rig = publishBlocked();
+    assertThat(served(rig)).containsExactly(own);
+    assertThat(rig.state("shop").sources()).isEmpty();
+  }
+
+  @Test
+  void itKeepsTheWritesBeforeTheBlockedOne() {
+    draftThatFollows();
+    Content converted = convert(follow(Map.of()));
+    follow(Map.of());
+    follow(Map.of());
+    Content own = old.save(DRAFT, 0);
+
+    assertThat(served(publishBlocked())).containsExactly(converted, own);
+  }
+
+  @Test
+  void itIsRefusedIfItsPositionBeforeThatWriteIsNotKnown() {
+    draftThatFollows();
+    convert(follow(Map.of("feed", 1L)));
+    follow(Map.of("feed", 2L));
+
+    assertThatThrownBy(this::publishBlocked).hasMessageContaining("make the draft again");
+  }
+
+  @Test
+  void orIfItsOwnWriteMayHaveBeenMergedWithOneToGiveUp() {
+    mergeOwnWriteBehindBlockedOne();
+
+    assertThatThrownBy(this::publishBlocked).hasMessageContaining("make the draft again");
+  }
+
+  @Test
+  @KnownBug(id = "ROW-37", fails = "make the draft again")
+  void oneWhoseWritesWereMergedIsPublishedToo() {
+    mergeOwnWriteBehindBlockedOne();
+
+    assertThat(served(publishBlocked())).isNotEmpty();
+  }
+
+  private void mergeOwnWriteBehindBlockedOne() {
+    draftThatFollows();
+    follow(Map.of());
+    convert(follow(Map.of()));
     old.save(DRAFT, 0);
+    List<Waiting.Seal> seals = old.state(DRAFT).sealsBehindNext();
+    fold(seals.subList(seals.size() - 2, seals.size()));
+  }
+
+  private void draftThatFollows() {
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.LONG), true, true));
+  }
+
+  private Waiting.Seal follow(Map<String, Long> positions) {
+    old.save("shop", 0);
+    old.log(new CatalogRecord.Followed(DRAFT, positions, false));
+    return old.state(DRAFT).sealsBehindNext().getLast();
+  }
+
+  private Content convert(Waiting.Seal seal) {
+    return fold(List.of(seal));
+  }
+
+  private Content fold(List<Waiting.Seal> seals) {
+    Content output = old.content(DRAFT, 0);
+    List<Long> inputs = seals.stream().flatMap(it -> it.pieces().stream()).map(Piece::id).toList();
+    var fold = new Change.Fold(inputs, List.of(output));
+    old.log(new CatalogRecord.Saved(DRAFT, fold, List.of(), 0, List.of()));
+    return output;
+  }
+
+  /** Upgrades, fails every conversion of a write, and publishes with discard_changes. */
+  private Rig publishBlocked() {
     Rig rig = old.upgrade();
+    rig.call(new Call.Upgrade(FeatureLevels.SECOND));
     var worker = new FakeWorker(rig);
     worker.work(1_000, Job.Convert.class);
-    for (ToPeer.Work work : worker.running) {
+    for (ToPeer.Work work : List.copyOf(worker.running)) {
       if (work.job() instanceof Job.Convert job && job.whole()) {
         var copied = new Change.Fold(job.inputs().stream().map(Piece::id).toList(), List.of());
         rig.call(rig.submit(DRAFT, copied));
@@ -146,6 +223,12 @@ class OlderDraftsTest {
         why -> refusals.add(why.getMessage()));
     rig.pass(3_000);
     assertThat(refusals).isEmpty();
+    assertThat(rig.log.collection(DRAFT)).isEmpty();
+    return rig;
+  }
+
+  private static List<Content> served(Rig rig) {
+    return rig.state("shop").current().pieces().stream().map(Piece::content).toList();
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Transfer;
+import dev.tidemark.core.catalog.UnmarkedSeals;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -16,6 +17,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.TidemarkException;
@@ -226,6 +228,13 @@ public final class CarryOver {
     }
   }
 
+  /** Whether a following copy can give up the collection's writes from this seal on. */
+  boolean canUnfollow(CollectionRuntime draft, Waiting.Seal from) {
+    return from.isFollowed()
+        || (planner.catalog().level() >= FeatureLevels.SECOND
+            && UnmarkedSeals.followedFrom(draft.state(), from.number()).isPresent());
+  }
+
   /**
    * Gets a draft ready to be published, and says whether it has all the changes since the fork that
    * it should, with all but the newest writes in service.
@@ -246,7 +255,7 @@ public final class CarryOver {
     }
     Conversions conversions = draft.jobs().conversions();
     Waiting.Seal oldest = conversions.oldest().orElse(null);
-    if (discards && oldest != null && oldest.isFollowed() && conversions.failsForGood()) {
+    if (discards && oldest != null && conversions.failsForGood() && canUnfollow(draft, oldest)) {
       // A following copy has no top to lift off, and its own writes wait behind that one.
       draft.replicas().record(new CatalogRecord.Unfollowed(draft.name(), oldest.number()));
       draft.replicas().wake();
