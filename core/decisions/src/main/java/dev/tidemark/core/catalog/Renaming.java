@@ -69,7 +69,7 @@ final class Renaming {
     return new Checkpoint(
         checkpoint.name(),
         new SavedRows(
-            of(rows.spec()), rows.through(), each(rows.pieces(), this::of), rows.sources()),
+            of(rows.spec()), rows.through(), each(rows.pieces(), this::of), rows.sources(), rows.withdrawable()),
         checkpoint.expiresAt());
   }
 

@@ -117,6 +117,10 @@ class SavedCollectionTest {
     source.replay(new CatalogRecord.Checkpointed("shop", "one", Checkpoint.NEVER));
     assertOnlyRenamed();
 
+    save(new Change.Seal(List.of(content()))); // A checkpoint keeps it as withdrawable.
+    source.replay(new CatalogRecord.Checkpointed("shop", "two", Checkpoint.NEVER));
+    assertOnlyRenamed();
+
     source.replay(new CatalogRecord.RolledBack("shop", "one"));
     assertOnlyRenamed();
   }
