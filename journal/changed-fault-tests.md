@@ -894,3 +894,7 @@ Models that had not written these changes read them, and ran no earlier form.
 
 `SmallerBudgetsTest.nodesThatTheSplitsLeaveFullAreBlockedUntilRowsAreDeleted` wrote until its first refusal, and required the status `blocked` 10 s later. Since [MEM-7](bugs/MEM-7.md#nodes-that-were-filled-unevenly), a shard moves in that time and the write fits. The test now writes until one write is refused twice, 10 s apart. Its checks are the same. Nobody else has read that change.
 | `LocalTailTest`'s expected failure of [ROOM-5](bugs/ROOM-5.md) asked a node to serve an entry without room. It now asks the node to report that room as taken, and `TailRoomTest` that no such entry is saved. | Not yet checked. |
+
+## A gap that is now refused
+
+`ArchiveFaultsTest` read the archive at random times, and accepted a note for a time in a gap. Since [RESTORE-28](bugs/RESTORE-28.md) such a read is refused. The test accepts only that refusal, reads again up to the gap, and checks that state as before. Nobody else has read that change.

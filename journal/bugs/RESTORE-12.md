@@ -19,3 +19,9 @@
 **Test.** `FirstLevelTest`.
 
 A second model took the fix out, and saw that test fail.
+
+**A second fix.** A model that tested restores found that the upgrade was still finalized if the nodes and workers had restarted too, as none of them then belongs to the lost cluster. Empty coordinators now look in the store before they hear from their first process. If another cluster has a claim and an archive there, they take that archive's level. A snapshot's head has it, so raising the level now begins a generation. A process of the release before cannot look, and gives its own level.
+
+That delays a new cluster's first node by one look in the store. After 3 s without an answer the coordinators take the highest level, as a new cluster whose store is down must.
+
+`FirstLevelTest.andThoughEveryProcessRestartsSinceItFirstLooksInTheStore` and `ArchiveTest.emptyCoordinatorsLearnTheLostClustersLevelFromItsArchive` test it.

@@ -17,3 +17,5 @@
 **Its cost.** Each empty coordinator lists the claims once, and a new cluster gives 503 in place of 404 until its store has answered. One that is begun on an old cluster's store gives 503 until it has a collection, or the old claim is deleted. It needs feature level 2, which a new cluster has.
 
 **A regression.** A model that tested this fix found that a refused write kept its node from ever creating that collection. The node's fence of the write got the 503 too. Fences are now answered as before, and `LostDisksTest` creates a name after a refused write to it.
+
+**Listings.** A model that tested restores found that such coordinators still listed no collections, with 200. They now refuse the lists of collections and of usage as they refuse a search. `LostDisksTest` checks that.

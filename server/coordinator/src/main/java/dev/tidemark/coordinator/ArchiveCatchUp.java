@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.coordinator.archive.ArchiveService;
 import dev.tidemark.coordinator.archive.StartCheck;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.ReplicatedLog;
@@ -14,8 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,26 +30,28 @@ final class ArchiveCatchUp {
 
   private record Failure(long term, String why) {}
 
-  private final ArchiveService archive;
+  /** Runs a {@link StartCheck}. It blocks. */
+  interface Archive {
+    StartCheck.Finding checkStart(Supplier<CatalogImage> confirmed) throws IOException;
+  }
+
+  private final Archive archive;
   private final ReplicatedLog log;
   private final CatalogReplica replica;
-  private final BooleanSupplier hasStore;
   private final Path acceptLoss;
   private final Consumer<String> orderBreak;
   private volatile @Nullable Failure failure;
   private volatile @Nullable Failure refusal;
 
   ArchiveCatchUp(
-      ArchiveService archive,
+      Archive archive,
       ReplicatedLog log,
       CatalogReplica replica,
-      BooleanSupplier hasStore,
       Path acceptLoss,
       Consumer<String> orderBreak) {
     this.archive = archive;
     this.log = log;
     this.replica = replica;
-    this.hasStore = hasStore;
     this.acceptLoss = acceptLoss;
     this.orderBreak = orderBreak;
   }
@@ -79,7 +80,7 @@ final class ArchiveCatchUp {
 
   private boolean check(long term) throws IOException {
     long position = replica.position();
-    StartCheck.Finding finding = archive.checkStart(hasStore.getAsBoolean(), () -> confirmed(term));
+    StartCheck.Finding finding = archive.checkStart(() -> confirmed(term));
     switch (finding) {
       case StartCheck.NoLoss _ -> {}
       case StartCheck.Lost(String why) -> {

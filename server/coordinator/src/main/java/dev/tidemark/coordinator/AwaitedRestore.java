@@ -2,7 +2,6 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.archive.FormerTenant;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.PeerServer;
@@ -78,7 +77,7 @@ final class AwaitedRestore {
           Optional.of(
               "an earlier cluster's processes still call them. Restore that cluster, or stop them"));
     }
-    return replica.level() >= FeatureLevels.SECOND && peers.hasKeeperOfNotes()
+    return peers.hasEarlyReader()
         ? formerTenant.sighting().thenApply(AwaitedRestore::signOf)
         : CompletableFuture.completedFuture(Optional.empty());
   }

@@ -46,7 +46,7 @@ record CallRouter(
               .call(cluster)
               .thenCombineAsync(
                   tracer.lastMinute(), (s, recent) -> type.cast(withMembers(s, recent)));
-      case Call.ListCollections list -> summaries(list).thenApply(type::cast);
+      case Call.ListCollections list -> restore.read(() -> summaries(list)).thenApply(type::cast);
       case Call.ListActive list -> summaries(list).thenApply(type::cast);
       case Call.Append append ->
           fence.guard(
@@ -115,6 +115,7 @@ record CallRouter(
       case Call.Fence _ -> inbox.call(call);
       case Call.Wake _, Call.LookUp _, Call.Locate _, Call.Admit _, Call.Append _, Call.About _ ->
           restore.find(() -> inbox.call(call));
+      case Call.ListUsage _ -> restore.read(() -> inbox.call(call));
       default -> inbox.call(call);
     };
   }

@@ -35,6 +35,8 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Closer;
@@ -51,12 +53,14 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +92,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       new FirstLevel(
           replica,
           peers::levelOfStrangers,
+          this::levelInStore,
           level -> {
             var _ = inbox.call(new Call.Upgrade(level));
           });
@@ -173,7 +178,7 @@ public final class CoordinatorProcess implements AutoCloseable {
             parts.own(new ArchiveService(new ArchiveHost(), reach, unarchived, config.history()));
         catchUp =
             new ArchiveCatchUp(
-                archive, log, replica, this::hasStore, directory.acceptLoss(), this::goOnAsOld);
+                this::checkStart, log, replica, directory.acceptLoss(), this::goOnAsOld);
         awaitedRestore = new AwaitedRestore(replica, peers, archive.formerTenant());
         wire.health().warn(catchUp::warning);
         router =
@@ -291,8 +296,33 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
   }
 
+  private StartCheck.Finding checkStart(Supplier<CatalogImage> confirmed) throws IOException {
+    return isUnknownInStore().join()
+        ? new StartCheck.NoLoss()
+        : archive.checkStart(hasStore(), confirmed);
+  }
+
   private CompletableFuture<List<String>> exchangeNotes(long group, List<String> added) {
-    return notes.thenCompose(witness -> witness.exchange(group, added));
+    CompletableFuture<Boolean> hasNone =
+        added.isEmpty() && !roster.isAlone()
+            ? isUnknownInStore()
+            : CompletableFuture.completedFuture(false);
+    return hasNone.thenCompose(
+        none ->
+            none
+                ? CompletableFuture.completedFuture(List.of())
+                : notes.thenCompose(witness -> witness.exchange(group, added)));
+  }
+
+  /**
+   * Emptied coordinators that restart before their restore have no node or worker of their own to
+   * look for notes and an archive. Those of the lost cluster can tell that the store has no trace
+   * of this group, and so neither of them ({@code LostDisksTest}).
+   */
+  private CompletableFuture<Boolean> isUnknownInStore() {
+    return !hasStore() && !peers.hasKeeperOfNotes() && peers.hasStrangers()
+        ? peers.mostFindNotesOf(roster.group()).thenApply(found -> !found)
+        : CompletableFuture.completedFuture(false);
   }
 
   private long leadingTerm() {
@@ -306,10 +336,16 @@ public final class CoordinatorProcess implements AutoCloseable {
     return replica.asStranger();
   }
 
-  private void chooseFirstLevel() {
-    if (firstLevel.isOpen() && leadingTerm() > 0) {
-      firstLevel.beforeOwnProcess(isLaterCell);
-    }
+  /** Says whether the planner may hear from a node or a worker yet. */
+  private boolean chooseFirstLevel() {
+    return !firstLevel.isOpen() || leadingTerm() == 0 || firstLevel.beforeOwnProcess(isLaterCell);
+  }
+
+  /** A process of the release before cannot look, but is a sign of the level itself. */
+  private CompletableFuture<OptionalInt> levelInStore() {
+    return peers.hasEarlyReader()
+        ? archive.formerTenant().level()
+        : CompletableFuture.completedFuture(peers.highestCommonLevel());
   }
 
   /**
@@ -496,16 +532,20 @@ public final class CoordinatorProcess implements AutoCloseable {
         if (message instanceof FromPeer.TailReport report) {
           tracer.heard(peer, report);
         }
-        chooseFirstLevel();
-        inbox.received(peer, message);
+        if (chooseFirstLevel()) { // Otherwise the peer says it again.
+          inbox.received(peer, message);
+        }
       }
     }
 
     @Override
     public <R> CompletableFuture<R> call(Call<R> call) {
       long arrivedAt = System.nanoTime();
-      if (!(call instanceof Call.Join)) { // Another cell joins emptied coordinators at once.
-        chooseFirstLevel();
+      // Another cell joins emptied coordinators at once.
+      if (!(call instanceof Call.Join) && !chooseFirstLevel()) {
+        return CompletableFuture.failedFuture(
+            new TidemarkException(
+                ErrorCode.NOT_LEADER, "the new coordinators must first look in the store"));
       }
       CompletableFuture<R> answer = router.answer(call);
       var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure, arrivedAt));

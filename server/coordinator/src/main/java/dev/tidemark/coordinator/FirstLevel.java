@@ -2,37 +2,58 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.model.FeatureLevels;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives empty coordinators their feature level. They may have lost their disks during an upgrade.
  * At the highest level they would refuse the old release's nodes, and the restore would finalize
- * the upgrade. So they take the level of the lost cluster's processes, and the highest only if none
- * calls them by the time that one of their own does ({@code FirstLevelTest}).
+ * the upgrade. So they take the level of the lost cluster's processes. If none calls them by the
+ * time that one of their own does, they take that of its archive, and the highest only if there is
+ * none either ({@code FirstLevelTest}).
  *
  * <p>A new later cell takes the first cell's level instead, since all cells' nodes call it.
  */
 final class FirstLevel {
   private final CatalogReplica replica;
   private final Supplier<OptionalInt> ofStrangers;
+  private final Supplier<CompletableFuture<OptionalInt>> ofStore;
   private final IntConsumer raise;
+  private volatile @Nullable CompletableFuture<OptionalInt> look;
   private volatile boolean isChosen;
   private volatile boolean followsFirstCell;
 
-  FirstLevel(CatalogReplica replica, Supplier<OptionalInt> ofStrangers, IntConsumer raise) {
+  FirstLevel(
+      CatalogReplica replica,
+      Supplier<OptionalInt> ofStrangers,
+      Supplier<CompletableFuture<OptionalInt>> ofStore,
+      IntConsumer raise) {
     this.replica = replica;
     this.ofStrangers = ofStrangers;
+    this.ofStore = ofStore;
     this.raise = raise;
   }
 
-  /** For the leader, before its planner hears from a node or a worker. */
-  void beforeOwnProcess(boolean isLaterCell) {
-    if (isLaterCell) {
+  /** For the leader. Says whether its planner may hear from a node or a worker yet. */
+  boolean beforeOwnProcess(boolean isLaterCell) {
+    OptionalInt heard = ofStrangers.get();
+    if (isLaterCell || heard.isPresent()) {
       heardStranger();
     } else if (isOpen()) {
-      raiseTo(ofStrangers.get().orElse(FeatureLevels.SUPPORTED.highest()));
+      CompletableFuture<OptionalInt> stored = look;
+      if (stored == null) {
+        stored = ofStore.get();
+        look = stored;
+      }
+      if (!stored.isDone()) {
+        return false;
+      }
+      int highest = FeatureLevels.SUPPORTED.highest();
+      raiseTo(Math.clamp(stored.join().orElse(highest), FeatureLevels.SUPPORTED.lowest(), highest));
     }
+    return true;
   }
 
   /**

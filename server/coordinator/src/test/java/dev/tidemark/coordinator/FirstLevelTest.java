@@ -10,6 +10,7 @@ import dev.tidemark.model.FeatureLevels;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FirstLevelTest {
@@ -18,8 +19,14 @@ class FirstLevelTest {
 
   private final CatalogReplica replica = new CatalogReplica(_ -> {});
   private OptionalInt ofStrangers = OptionalInt.empty();
+  private CompletableFuture<OptionalInt> ofStore =
+      CompletableFuture.completedFuture(OptionalInt.empty());
   private final FirstLevel level =
-      new FirstLevel(replica, () -> ofStrangers, to -> commit(new CatalogRecord.LevelRaised(to)));
+      new FirstLevel(
+          replica,
+          () -> ofStrangers,
+          () -> ofStore,
+          to -> commit(new CatalogRecord.LevelRaised(to)));
 
   private void commit(CatalogRecord record) {
     var batch = new RecordBatch(replica.position(), List.of(record));
@@ -42,6 +49,16 @@ class FirstLevelTest {
     ofStrangers = OptionalInt.of(HIGHEST);
     level.heardStranger();
     assertThat(replica.level()).isEqualTo(HIGHEST);
+  }
+
+  @Test
+  void andThoughEveryProcessRestartsSinceItFirstLooksInTheStore() {
+    ofStore = new CompletableFuture<>();
+    assertThat(level.beforeOwnProcess(false)).isFalse();
+
+    ofStore.complete(OptionalInt.of(LOWEST));
+    assertThat(level.beforeOwnProcess(false)).isTrue();
+    assertThat(replica.level()).isEqualTo(LOWEST);
   }
 
   @Test

@@ -43,10 +43,34 @@ class LostDisksTest {
       assertThat(http.post(SHOP + "/search", "{}").status()).isEqualTo(503);
       assertThat(http.post(SHOP + "/rows", "{\"id\": \"a\"}").status()).isEqualTo(503);
       assertThat(http.get(SHOP).status()).isEqualTo(503);
+      assertThat(http.get("/v1/collections").status()).isEqualTo(503);
 
       assertThat(http.post(SHOP + "2/rows", "{\"id\": \"a\"}").status()).isEqualTo(503);
       Eventually.holds(() -> http.put(SHOP + "2", "{\"fields\": {}}").ok());
       assertThat(http.get(SHOP).status()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void theyCanBeRestoredIntoThoughTheyHaveRestartedSince() {
+    try (LocalCluster cluster = Clusters.named("lost-disks-twice").nodes(1).start()) {
+      var http = new Http(cluster.url());
+      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+      Eventually.holds(
+          () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+      List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+      group.forEach(LocalProcess::kill);
+      group.forEach(LocalProcess::wipe);
+      group.forEach(LocalProcess::start);
+      group.forEach(LocalProcess::awaitReady);
+      group.forEach(LocalProcess::kill);
+      group.forEach(LocalProcess::start);
+
+      Eventually.holds(
+          () ->
+              assertThatCode(() -> cluster.restoreArchive(group.getFirst()))
+                  .doesNotThrowAnyException());
+      Eventually.holds(() -> http.get(SHOP).ok());
     }
   }
 

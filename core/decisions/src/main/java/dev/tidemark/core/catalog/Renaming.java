@@ -69,7 +69,11 @@ final class Renaming {
     return new Checkpoint(
         checkpoint.name(),
         new SavedRows(
-            of(rows.spec()), rows.through(), each(rows.pieces(), this::of), rows.sources(), rows.withdrawable()),
+            of(rows.spec()),
+            rows.through(),
+            each(rows.pieces(), this::of),
+            rows.sources(),
+            rows.withdrawable()),
         checkpoint.expiresAt());
   }
 

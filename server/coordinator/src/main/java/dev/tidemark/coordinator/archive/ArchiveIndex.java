@@ -47,6 +47,21 @@ record ArchiveIndex(List<Generation> generations, List<ArchivedSnapshot> snapsho
         snapshots.stream().filter(each -> wanted.test(each.generation())).toList());
   }
 
+  /** Where the log of its only generation can go on. That may be before its last snapshot. */
+  ArchiveProgress endOfLog(ArchiveStore store) throws IOException {
+    ArchivedSnapshot first = snapshots.getFirst();
+    var unknown = new ArchiveProgress.LastSnapshot(0, 0, 0);
+    var start =
+        new ArchiveProgress(first.generation(), first.position(), 0, first.key(), 0, unknown);
+    for (ArchivedSnapshot snapshot : snapshots.reversed()) {
+      List<LogPart> log = LogPart.beyond(store, snapshot.generation(), snapshot.position());
+      if (!log.isEmpty()) {
+        return start.with(log.getLast(), 0);
+      }
+    }
+    return start;
+  }
+
   /** The end of the newest generation that has a snapshot. There must be one. */
   End end(ArchiveStore store) throws IOException {
     ArchivedSnapshot last = snapshots.getLast();

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.archive;
 
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -197,17 +198,22 @@ public final class ArchiveReader {
       var notes = new ArrayList<String>();
       ArchiveIndex later = index.only(each -> each.compareTo(generation) > 0);
       if (damage == null && !replay.reachedTime) {
-        later.snapshots().stream().findFirst().ifPresent(next -> requireUnpruned(generation, next));
+        Optional<ArchivedSnapshot> next = later.snapshots().stream().findFirst();
+        next.ifPresent(it -> requireUnpruned(generation, it));
         damage = withoutSnapshot(later);
-        later.snapshots().stream()
-            .findFirst()
-            .ifPresent(
-                next ->
-                    notes.add(
-                        "The archive has no record of changes between %s and %s."
-                            .formatted(
-                                Instant.ofEpochMilli(replay.timeMs),
-                                Instant.ofEpochMilli(next.timeMs()))));
+        if (next.isPresent() && !isUnchangedUntil(next.get(), generation, replay)) {
+          String gap =
+              "has no record of changes between %s and %s"
+                  .formatted(
+                      Instant.ofEpochMilli(replay.timeMs),
+                      Instant.ofEpochMilli(next.get().timeMs()));
+          // What a history lacked at its end is lost, and in no later state either.
+          if (damage == null && next.get().generation().sharesHistoryWith(generation)) {
+            damage = "it " + gap;
+          } else {
+            notes.add("The archive " + gap + ".");
+          }
+        }
       }
       boolean isConfirmed = replay.reachedTime || !later.snapshots().isEmpty();
       if (!isConfirmed) {
@@ -231,6 +237,22 @@ public final class ArchiveReader {
       }
       return new ArchivedState(
           replay.catalog.image(), generation.cluster(), replay.timeMs, isConfirmed, notes);
+    }
+
+    /** Whether the next generation shows that the catalog stayed as it is up to the wanted time. */
+    private boolean isUnchangedUntil(ArchivedSnapshot next, Generation read, LogReplay replay)
+        throws IOException {
+      long position = replay.catalog.position();
+      if (!next.generation().sharesHistoryWith(read)) {
+        return false;
+      }
+      // A skip's base tells its time, unless it leapt ahead of the clock.
+      return atMs <= replay.timeMs
+          || next.position() == position
+          || next.image(store).provenance().restarts().stream()
+              .filter(restart -> restart.position() == position)
+              .mapToLong(Provenance.Restart::base)
+              .anyMatch(base -> Restore.base(atMs) < base && base <= Restore.base(next.timeMs()));
     }
 
     /** A restored cluster's word counts too, as all its generations may be what is missing. */

@@ -3,7 +3,6 @@ package dev.tidemark.coordinator.archive;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Problem;
@@ -64,9 +63,7 @@ public final class ArchiveService implements AutoCloseable {
     repeat(
         "former-tenant",
         () -> {
-          if (!log.hasAnythingToArchive()
-              && wire.level() >= FeatureLevels.SECOND
-              && !reach.count().equals(Reach.Count.NONE)) {
+          if (!log.hasAnythingToArchive() && !reach.count().equals(Reach.Count.NONE)) {
             formerTenant.look(host.cluster());
           }
         });

@@ -33,6 +33,7 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
    * @param unbrokenSince as in {@code Provenance}
    * @param oldestUpload no file of an earlier upload epoch enters the catalog after this
    * @param lastRestart as in {@code Provenance}, or 0 if it was not said
+   * @param level the feature level, or 0 if it was not said. A higher one begins a new generation.
    */
   record Head(
       List<String> parts,
@@ -40,7 +41,8 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
       long floor,
       long oldestUpload,
       long uploadEpoch,
-      long lastRestart) {
+      long lastRestart,
+      int level) {
     /**
      * Whether this snapshot, with its log up to {@code end}, has changes that a catalog lacks,
      * though that has recorded no break since. Disks that lack a fork or a restart lack all that
@@ -87,7 +89,8 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
             image.floor(),
             oldestUpload,
             image.uploadEpoch(),
-            image.provenance().lastRestart());
+            image.provenance().lastRestart(),
+            image.level());
     return new Written(
         ArchiveFiles.write(
             store, ArchiveStore.INDEX + name + timeMs, Format.encode(head), out.last),

@@ -178,6 +178,9 @@ public final class Archiver implements KeptStates {
     }
     heard.ifPresent(log::abandon);
     var generation = new Generation(all.highestNumber() + 1, host.cluster(), historyAfter(own));
+    if (historyMs > 0 && !own.only(generation::sharesHistoryWith).snapshots().isEmpty()) {
+      finish(own.only(own.snapshots().getLast().generation()::equals));
+    }
     var _ = reserve.put(generation.claimKey(), CLAIM, null);
     long oldestUpload = host.confirmLead();
     CatalogImage image = host.committed();
@@ -197,6 +200,23 @@ public final class Archiver implements KeptStates {
             0,
             new ArchiveProgress.LastSnapshot(nowMs, 0, first.bytes())));
     LOG.info("The archive goes on in generation {}", generation.name());
+  }
+
+  /**
+   * Adds to the last generation the entries that it lacks, as far as this member has them. Those of
+   * the last second before a full stop would otherwise be in no state before the next snapshot
+   * ({@code ArchiveTest}). A reader refuses any gap that is left, so a failure holds nothing up.
+   */
+  private void finish(ArchiveIndex ended) {
+    try {
+      ArchiveProgress at = ended.endOfLog(store);
+      for (var rest = log.rest(at); rest.isPresent(); rest = log.rest(at)) {
+        UnarchivedLog.Point end = rest.get().end();
+        at = at.with(LogPart.write(store, at, rest.get().entries(), end.uploadEpoch()), end.term());
+      }
+    } catch (IOException e) {
+      LOG.info("The archive's last generation may lack its end, since {}", e.getMessage());
+    }
   }
 
   /** The cluster's last history if this log has all of that, and otherwise a new one. */

@@ -1,8 +1,11 @@
 package dev.tidemark.coordinator.archive;
 
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -24,6 +27,7 @@ public final class FormerTenant {
   private final ArchiveStore store;
   private final CompletableFuture<Boolean> looked = new CompletableFuture<>();
   private volatile Sighting sighting = Sighting.UNKNOWN;
+  private volatile OptionalInt level = OptionalInt.empty();
 
   FormerTenant(ArchiveStore store) {
     this.store = store;
@@ -34,10 +38,34 @@ public final class FormerTenant {
     if (sighting == Sighting.NONE) {
       return;
     }
-    boolean found =
-        store.claims().stream().anyMatch(key -> !key.equals(ObjectStore.claimKey(ownCluster)));
-    sighting = found ? Sighting.FOUND : Sighting.NONE;
+    List<String> others =
+        store.claims().stream()
+            .filter(key -> !key.equals(ObjectStore.claimKey(ownCluster)))
+            .toList();
+    sighting = others.isEmpty() ? Sighting.NONE : Sighting.FOUND;
+    if (!others.isEmpty() && !looked.isDone()) {
+      level = levelOf(others);
+    }
     looked.complete(true);
+  }
+
+  private OptionalInt levelOf(List<String> claims) throws IOException {
+    ArchiveIndex theirs =
+        ArchiveIndex.read(store)
+            .only(each -> claims.contains(ObjectStore.claimKey(each.cluster())));
+    for (ArchivedSnapshot snapshot : theirs.snapshots().reversed()) {
+      try {
+        return OptionalInt.of(Math.max(FeatureLevels.FIRST, snapshot.head(store).level()));
+      } catch (DamagedArchiveException _) {
+        // The one before says nearly as much.
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  /** The feature level of that cluster's archive. It waits as {@link #sighting} does. */
+  public CompletableFuture<OptionalInt> level() {
+    return sighting().thenApply(_ -> level);
   }
 
   /** It waits a little for the first look. */

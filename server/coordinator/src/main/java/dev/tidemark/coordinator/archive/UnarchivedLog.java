@@ -38,7 +38,12 @@ public final class UnarchivedLog {
   /** The entries for one file, which follow {@code after} and lead to {@code end}. */
   record Shipment(ArchiveProgress after, List<LogPart.Entry> entries, Point end) {}
 
-  private record Held(LogPart.Entry entry, Point end) {
+  /**
+   * An entry, and the catalog after it.
+   *
+   * @param isDated whether its time is its leader's, and not that at which it was applied here
+   */
+  private record Held(LogPart.Entry entry, Point end, boolean isDated) {
     long bytes() {
       return (long) entry.bytes().length + ENTRY_OVERHEAD;
     }
@@ -52,6 +57,9 @@ public final class UnarchivedLog {
   private final Deque<Held> entries = new ArrayDeque<>();
   private long bytes;
   private @Nullable ArchiveProgress progress;
+
+  /** The entries before the one that ended the last generation, which may lack some of them. */
+  private List<Held> beforeStart = List.of();
 
   /** Those of the entries that a restore would miss. */
   private final Deque<Held> changes = new ArrayDeque<>();
@@ -73,20 +81,25 @@ public final class UnarchivedLog {
   public synchronized void applied(LogEntry.Planned entry, byte[] encoded, Catalog catalog) {
     // Time passes in an idle cluster too, and that alone is not worth a write to the store.
     boolean isChange = false;
-    boolean mayFollowALoss = false;
+    boolean endsGeneration = false;
     for (CatalogRecord record : entry.batch().records()) {
       isChange |=
           !(record instanceof CatalogRecord.EpochStarted
               || record instanceof CatalogRecord.EpochDated);
-      mayFollowALoss |= record instanceof CatalogRecord.NumbersSkipped;
+      // A skip may follow a loss, and a snapshot's head has the level.
+      endsGeneration |=
+          record instanceof CatalogRecord.NumbersSkipped
+              || record instanceof CatalogRecord.LevelRaised;
       if (record instanceof CatalogRecord.Dropped) {
         lastDrop = catalog.position();
       }
     }
     long timeMs = entry.timeMs() > 0 ? entry.timeMs() : unixTimeMs.getAsLong();
-    var held = new Held(new LogPart.Entry(timeMs, encoded), Point.of(catalog));
-    if (mayFollowALoss || held.bytes() > MAX_ENTRY_BYTES || !catalog.hasHadCollections()) {
+    var held = new Held(new LogPart.Entry(timeMs, encoded), Point.of(catalog), entry.timeMs() > 0);
+    if (endsGeneration || held.bytes() > MAX_ENTRY_BYTES || !catalog.hasHadCollections()) {
+      List<Held> last = List.copyOf(entries);
       restartAt(catalog);
+      beforeStart = last;
       return;
     }
     hasHadCollections = true;
@@ -109,6 +122,7 @@ public final class UnarchivedLog {
         hasHadCollections ? Math.min(unarchivedSinceMs(), unixTimeMs.getAsLong()) : NEVER;
     progress = null;
     dropThrough(Long.MAX_VALUE);
+    beforeStart = List.of();
     start = Point.of(catalog);
   }
 
@@ -129,6 +143,7 @@ public final class UnarchivedLog {
         .anyMatch(point -> point.position() == news.position() && point.term() == news.term())) {
       progress = news;
       droppedSinceMs = NEVER;
+      beforeStart = List.of();
       dropThrough(news.position());
     }
   }
@@ -168,14 +183,30 @@ public final class UnarchivedLog {
 
   /** The oldest entries that fit in a file, if the generation lacks any change. */
   synchronized Optional<Shipment> next(Generation generation) {
-    return progressOf(generation).filter(_ -> !changes.isEmpty()).map(this::shipmentAfter);
+    return progressOf(generation)
+        .filter(_ -> !changes.isEmpty())
+        .map(after -> shipment(after, entries));
   }
 
-  private Shipment shipmentAfter(ArchiveProgress after) {
+  /** As {@link #next}, for a generation that has ended. Its log must be a part of this one. */
+  synchronized Optional<Shipment> rest(ArchiveProgress ended) {
+    return Stream.of(beforeStart, List.copyOf(entries))
+        .map(
+            run ->
+                run.stream()
+                    .dropWhile(each -> each.end().position() != ended.position() + 1)
+                    .takeWhile(Held::isDated)
+                    .toList())
+        .filter(run -> !run.isEmpty())
+        .findFirst()
+        .map(run -> shipment(ended, run));
+  }
+
+  private Shipment shipment(ArchiveProgress after, Iterable<Held> following) {
     var taken = new ArrayList<LogPart.Entry>();
     Point end = start;
     long size = 0;
-    for (Held held : entries) {
+    for (Held held : following) {
       size += held.bytes();
       if (size > ArchiveFiles.MAX_BYTES && !taken.isEmpty()) {
         break;

@@ -225,7 +225,7 @@ class ArchiveFaultsTest {
       if (atMs < record.firstKey() + 2_000 || isBeforeAFirstSnapshot(atMs)) {
         return Optional.empty();
       }
-      ArchivedState state = reader.read(ArchiveReader.Wanted.at(atMs));
+      ArchivedState state = readUpToAGap(atMs);
       boolean isExact =
           state.notes().isEmpty()
               && state.timeMs() >= startedMs
@@ -238,6 +238,15 @@ class ArchiveFaultsTest {
             .allMatch(CatalogRecord.EpochStarted.class::isInstance);
       }
       return Optional.of(checked(state, state.timeMs()));
+    }
+
+    private ArchivedState readUpToAGap(long atMs) throws IOException {
+      try {
+        return reader.read(ArchiveReader.Wanted.at(atMs));
+      } catch (DamagedArchiveException e) {
+        assertThat(e).hasMessageContaining("it has no record of changes between");
+        return reader.read(new ArchiveReader.Wanted(atMs, 0, true));
+      }
     }
 
     private boolean isBeforeAFirstSnapshot(long atMs) {

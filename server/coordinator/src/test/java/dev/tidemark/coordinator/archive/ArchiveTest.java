@@ -12,12 +12,15 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ArchiveRequest;
+import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -248,6 +251,59 @@ class ArchiveTest {
     dropAndWait();
 
     assertThat(group.files).as("the dropped collection's files").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimeDuringAFullStopHasEveryWriteOrIsRefused(boolean logIsKept) throws IOException {
+    var kept = new ArchivingGroup(Duration.ofHours(1), 1 << 20);
+    kept.create("shop");
+    kept.second();
+    kept.append("shop");
+    kept.second();
+    long archived = kept.catalog.position();
+    kept.append("shop");
+    long stoppedAt = kept.catalog.position();
+    long atMs = kept.nowMs + 1_000;
+    kept.nowMs += 2_000;
+    if (logIsKept) {
+      kept.startAndReplay();
+    } else {
+      kept.startOn(kept.catalog);
+    }
+    kept.second();
+
+    var history = new ArchiveReader(kept.store);
+    if (logIsKept) {
+      ArchivedState state = history.read(ArchiveReader.Wanted.at(atMs));
+      assertThat(state.image().position()).isEqualTo(stoppedAt);
+      assertThat(state.notes()).isEmpty();
+    } else {
+      assertThatThrownBy(() -> history.read(ArchiveReader.Wanted.at(atMs)))
+          .hasMessageContainingAll("no record of changes", "--up-to-damage");
+      assertThat(history.read(new ArchiveReader.Wanted(atMs, 0, true)).image().position())
+          .isEqualTo(archived);
+    }
+  }
+
+  @Test
+  void emptyCoordinatorsLearnTheLostClustersLevelFromItsArchive() throws IOException {
+    store.files.put(ObjectStore.claimKey(group.cluster), new byte[1]);
+    writeFor(1);
+    assertThat(levelOfFormerTenant()).hasValue(FeatureLevels.FIRST);
+
+    group.commit(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    writeFor(1);
+    assertThat(levelOfFormerTenant()).hasValue(FeatureLevels.SECOND);
+
+    store.files.remove(ObjectStore.claimKey(group.cluster));
+    assertThat(levelOfFormerTenant()).isEmpty();
+  }
+
+  private OptionalInt levelOfFormerTenant() throws IOException {
+    var tenant = new FormerTenant(store);
+    tenant.look(group.cluster + 1);
+    return tenant.level().join();
   }
 
   private void fillTheStore() throws IOException {

@@ -163,6 +163,14 @@ final class ArchivingGroup {
     elect(0);
   }
 
+  /** Starts three new processes on their own disks, which replay all that is in {@link #log}. */
+  void startAndReplay() {
+    members.replaceAll(_ -> new Member());
+    members.forEach(Member::catchUp);
+    commit(Breaks.skip(catalog.image(), ++nowMs).records().getFirst());
+    elect(0);
+  }
+
   void elect(int member) {
     leader = member;
     leader().catchUp();

@@ -4,7 +4,9 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.UpgradeStatus;
 import java.util.HashMap;
@@ -239,6 +241,17 @@ public final class PeerServer {
         .mapToInt(link -> link.hello().level())
         .filter(level -> level != Identity.NO_LEVEL)
         .max();
+  }
+
+  /** Whether one of its own nodes or workers can serve an {@link ArchiveRequest.EarlyRead}. */
+  public boolean hasEarlyReader() {
+    return seats.all().stream()
+        .anyMatch(link -> link.receives(ArchiveEnd.TOPIC) && link.supports(FeatureLevels.SECOND));
+  }
+
+  /** The highest feature level that all of its own processes support, if any is connected. */
+  public OptionalInt highestCommonLevel() {
+    return seats.all().stream().mapToInt(link -> link.hello().levels().highest()).min();
   }
 
   private List<Connection> strangers() {
