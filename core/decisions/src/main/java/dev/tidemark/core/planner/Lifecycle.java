@@ -137,7 +137,12 @@ final class Lifecycle {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "only a draft that began empty and does not follow can gain a field");
     }
-    redefine(runtime, call.applyTo(runtime.state().spec()));
+    CollectionSpec spec = call.applyTo(runtime.state().spec());
+    if (draft == null) {
+      runtime.writes().admitFields(spec);
+    }
+    redefine(runtime, spec);
+    runtime.accounts().book();
     return runtime;
   }
 

@@ -29,6 +29,8 @@ import dev.tidemark.model.status.CollectionStatus.CopyState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each kind of record is saved only if its collection can be served afterwards. */
@@ -226,6 +228,26 @@ class RoomCheckTest {
     assertThatThrownBy(() -> next.write("shop", 42 * MB))
         .as("a write that would take that room")
         .hasMessageContaining("lacks");
+  }
+
+  @Test
+  void anAddedFieldNeedsRoomForAnIndexOfEachSegmentAndKeepsIt() {
+    rig.restart("n1", 10 * MB);
+    rig.write("other", 150_000);
+    IntConsumer add =
+        number ->
+            rig.call(
+                new Call.AddField(
+                    "other",
+                    Field.of("t" + number, FieldType.TEXT),
+                    IndexSettings.Text.named("folded")));
+
+    IntStream.range(0, 30).forEach(add);
+
+    assertThatThrownBy(() -> rig.write("shop", 50_000)).hasMessageContaining("lacks");
+    assertThatThrownBy(() -> IntStream.range(30, 60).forEach(add))
+        .hasMessageContaining("room for this field's indexes");
+    rig.call(new Call.AddField("other", Field.of("price", FieldType.LONG), null));
   }
 
   private void sealDeletes(int revised, boolean findsRows) {

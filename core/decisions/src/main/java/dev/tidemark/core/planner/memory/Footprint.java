@@ -41,6 +41,8 @@ public final class Footprint {
    * @param wholeBytes the length of those segments
    * @param largeRows those of all the segments, and each one's other rows at their average
    * @param indexBytes the length of their indexes
+   * @param segments those that have rows
+   * @param indexes how many those have together
    */
   record Weight(
       long charge,
@@ -48,8 +50,10 @@ public final class Footprint {
       long wholeRows,
       long wholeBytes,
       List<LargeRows> largeRows,
-      Map<IndexKind, Long> indexBytes) {
-    static final Weight NONE = new Weight(0, 0, 0, 0, List.of(), Map.of());
+      Map<IndexKind, Long> indexBytes,
+      long segments,
+      long indexes) {
+    static final Weight NONE = new Weight(0, 0, 0, 0, List.of(), Map.of(), 0, 0);
   }
 
   private record IndexKind(String field, IndexSettings settings) {}
@@ -232,7 +236,9 @@ public final class Footprint {
                       Stream.concat(
                           Stream.concat(old.largeRows().stream(), more.largeRows().stream()),
                           less.largeRows().stream().map(LargeRows::negated))),
-                  followed(old.indexBytes(), more.indexBytes(), less.indexBytes()));
+                  followed(old.indexBytes(), more.indexBytes(), less.indexBytes()),
+                  old.segments() + more.segments() - less.segments(),
+                  old.indexes() + more.indexes() - less.indexes());
         });
   }
 
@@ -250,6 +256,8 @@ public final class Footprint {
     long largest = 0;
     long rows = 0;
     long bytes = 0;
+    long segments = 0;
+    long indexes = 0;
     var large = new ArrayList<LargeRows>(0);
     var indexBytes = new HashMap<IndexKind, Long>();
     for (Piece piece : pieces) {
@@ -259,6 +267,10 @@ public final class Footprint {
         rows += whole;
         bytes += whole == 0 ? 0 : content.lengthOf(content.rowCount());
         large.addAll(PatchedSizes.ofRows(content));
+        if (content.rowCount() > 0 && !content.isOfPatches()) {
+          segments++;
+          indexes += content.indexes().size();
+        }
         for (Index index : content.indexes()) {
           var kind = new IndexKind(index.field(), index.settings());
           indexBytes.merge(kind, index.object().length(), Long::sum);
@@ -268,7 +280,8 @@ public final class Footprint {
         largest = Math.max(largest, its);
       }
     }
-    return new Weight(charge, largest, rows, bytes, LargeRows.sum(large.stream()), indexBytes);
+    return new Weight(
+        charge, largest, rows, bytes, LargeRows.sum(large.stream()), indexBytes, segments, indexes);
   }
 
   public static long charge(Version version, ShardSet shards) {
@@ -502,7 +515,7 @@ public final class Footprint {
 
   /**
    * The room to keep for all of a copy's patches, beside the bytes that it has built of them, and
-   * for a tail that it has yet to build by new settings.
+   * for the indexes that new settings and fields will give it.
    */
   long patchRoom(long built, ShardSet placed) {
     long toBuild =
@@ -510,7 +523,21 @@ public final class Footprint {
     return (PATCHED_COPIES - 1) * built
         + toBuild
         + patchRoom(waitingPatches(), placed)
-        + tailRebuilt(collection.state().spec().indexes(), placed);
+        + tailRebuilt(collection.state().spec().indexes(), placed)
+        + missingIndexRoom(collection.state().spec(), placed);
+  }
+
+  /**
+   * A segment gains an index for each added field when it is next rewritten, even an empty one. On
+   * a full node that took more than deletes had freed, so none was rewritten ({@code
+   * RoomCheckTest}).
+   */
+  long missingIndexRoom(CollectionSpec spec, ShardSet placed) {
+    Weight weight = ofNewest(placed);
+    return spec.opaque()
+        ? 0
+        : TailCharge.OBJECT_BYTES
+            * Math.max(0, weight.segments() * spec.indexes().size() - weight.indexes());
   }
 
   /** The room for the patches among current's segments, on a node that has built none of them. */

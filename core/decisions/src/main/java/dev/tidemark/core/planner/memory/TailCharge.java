@@ -34,7 +34,7 @@ public final class TailCharge {
   private static final int MOST_PER_FIELD = 8;
 
   /** What the least object is charged, with its header. */
-  private static final int OBJECT_BYTES = 1 << 10;
+  static final int OBJECT_BYTES = 1 << 10;
 
   private final ReplicaSet collection;
 

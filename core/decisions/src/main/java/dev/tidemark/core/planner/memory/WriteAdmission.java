@@ -8,6 +8,7 @@ import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.planner.state.Share;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
@@ -315,6 +316,28 @@ public final class WriteAdmission {
           ErrorCode.NO_ROOM,
           ("the nodes may lack room to index the newest writes by these settings (%s); try again"
                   + " once they are served and stored. If this lasts, pause the patches")
+              .formatted(lack));
+    }
+  }
+
+  /**
+   * Checks that the collection's segments can be rewritten with the fields of {@code wanted}.
+   *
+   * @throws TidemarkException with NO_ROOM otherwise
+   */
+  public void admitFields(CollectionSpec wanted) {
+    CollectionSpec has = collection.state().spec();
+    String lack =
+        tryAdmit(
+            new Growth.Rewrite(
+                shards ->
+                    footprint.missingIndexRoom(wanted, shards)
+                        - footprint.missingIndexRoom(has, shards),
+                _ -> 0));
+    if (lack != null) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          "the nodes lack room for this field's indexes (%s); add a node, give the nodes a larger memory budget, or delete rows"
               .formatted(lack));
     }
   }
