@@ -18,10 +18,18 @@ To leave out the origins of cells that have not joined the copy was weighed. A c
 
 `ClusterNameTest.noCellOfATrialCopyTakesTheLiveServicesCalls` and `RegistrarTest.aCopyAndItsCellsAndHeirsAreMarkedUntilItTakesItsSourcesPlace` show it. On real processes, the live service had 8 of 22 acknowledged writes before the fix, and all of them after it.
 
-**A fourth.** A model that tested the clients lost a cluster, restored it, and then rehearsed from a copy of the old backup. The rehearsal's source did not answer, so it was of the same descent as the live successor, whose clients followed it. A restore now records whose place it takes: its source and that one's predecessors, and the earlier restores that it knows of and finds silent. A 421 has a name only for their clients. A rehearsal also counts as a copy if the first cell that the other cells follow answers it, or if it is of a later cell that does.
+**A fourth.** A model that tested the clients lost a cluster, restored it, and then rehearsed from a copy of the old backup. The rehearsal's source did not answer, so it was of the same descent as the live successor, whose clients followed it. A restore now records whose place it takes: its source and that one's predecessors, and the earlier restores that it knows of and finds silent. A 421 has a name only for their clients. A rehearsal of a later cell that answers is a copy too.
 
 From a backup with no note of the successor, that rehearsal has the same inputs as a second real restore. So the successor's clients follow neither, and must be made anew after the latter. A client that still names the lost cluster follows both. Below feature level 2 nothing is recorded, and the descent alone decides.
 
 `BackupTest.theyMayFollowOnlyFromAClusterThatTheRestoreKnowsToBeGone` and the test after it, and `ClusterNameTest.itTellsOnlyThoseOfAClusterWhosePlaceItTook`, show it.
 
-**Cost.** A client must be made anew for a cluster that was filled again by import, or restored while the old one ran. One that was restored while the old one was stopped is its successor, and is followed as the manual says.
+**The rule.** Another tester rehearsed an older backup of a first cell beside its running successor, and the origins matched again. All these finds have one cause: a restored cluster took over every name in its backup unless it saw a reason not to. Now it answers to another cluster's clients only on evidence:
+
+- It offers its name only to clients of a cluster that it knows to be gone.
+- It uses a cell's origin only once that cell has joined it.
+- It is a copy if its source answers, or any first cell that answers has cells and is no trial. It then offers its name to nobody, and mixes its origins.
+
+What is left is a rehearsal of *all* cells, with `--assume-stopped`, that can neither reach nor know of the live ones. It has the inputs of a real restore. `BackupTest.soIsOneBesideAnEarlierRestoreUnlessThatWasATrial` and `ClusterNameTest.norByTheOriginOfACellThatHasNotJoinedIt` show the rest.
+
+**Cost.** After a first cell's restore, its nodes give 421 to the service's clients until a cell has joined, or the client follows. A client must be made anew for a cluster that was filled again by import, or restored while the old one ran. One that was restored while the old one was stopped is its successor, and is followed as the manual says.

@@ -27,6 +27,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -872,6 +873,24 @@ class BackupTest {
 
     assertThat(rehearsal.catalog.provenance().ancestor()).isZero();
     assertThat(rehearsal.catalog.directory().cells().orElseThrow().lineage().copy()).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneBesideAnEarlierRestoreUnlessThatWasATrial(boolean wasATrial) throws IOException {
+    addACell();
+    take(shop);
+    Shop earlier = cluster("earlier");
+    Recovery.restore(earlier, earlier.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
+    var lineage = new Lineage(List.of(), List.of(), List.of(), wasATrial ? 7 : 0);
+    Shop later = cluster("later");
+    later.running.add(earlier.coordinators());
+    later.reachable.put(
+        earlier.coordinators(),
+        new Cells(CellId.FIRST, 1, listOf(EAST).all(), List.of(), List.of(), 0, lineage));
+    Recovery.restore(later, later.store, BackupLocation.of(backup), true, () -> NOON + 1, _ -> {});
+
+    assertThat(later.catalog.provenance().ancestor()).isEqualTo(wasATrial ? shop.group() : 0);
   }
 
   @Test

@@ -70,12 +70,24 @@ record FirstCellsPlace(
     // A trial copy may later get a node's address, and that node's clients must not write to it.
     boolean isCopy =
         answering.contains(manifest.id().cluster())
-            || groups(survey.firstCells()).stream().anyMatch(answering::contains);
+            || old.stream()
+                .filter(it -> running.contains(it.group()))
+                .anyMatch(this::isOfTheService);
     Provenance.BackupId source = isCopy ? manifest.id().withoutAncestor() : succeeding(gone, live);
     return manifest
         .catalog()
         .replacing(replaced)
         .with(Provenance.ofRestore(source, List.copyOf(beside)));
+  }
+
+  /** Whether a running first cell may have the backup's cells, and not a trial's copies of them. */
+  private boolean isOfTheService(Coordinators running) {
+    CellDirectory.Image saved = manifest.catalog().directory();
+    long copy = saved == null ? 0 : saved.cells().lineage().copy();
+    return catalog
+        .tell(running, List.of())
+        .map(list -> list.all().size() > 1 && list.lineage().copy() == copy)
+        .orElse(saved != null);
   }
 
   /**

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each cell of a service has a number of its own, and all know the first cell's and the later
  * cells' origins. So a name is a list of those, and two names mean the same service if they have
  * one in common. The first cell's number outlasts the cells that come and go, and their origins
- * outlast its restore. A trial copy has the same origins, so it mixes a number of its own into
- * them. Otherwise it took the live service's calls ({@code ClusterNameTest}).
+ * outlast its restore. A trial copy has the same origins, and took the live service's calls ({@code
+ * ClusterNameTest}). So an origin counts only once its cell has joined, and a service that is known
+ * to be a copy mixes a number of its own into each.
  *
  * <p>A client whose addresses have all passed to one cluster follows it. That is right only after a
  * restore, so a name ends with the cluster's ancestor, and only kin are told it in a refusal. A
@@ -53,7 +54,7 @@ public record ClusterName(String header, List<Long> replaces) {
 
   private static Stream<Long> knownToAll(Cells cells) {
     Stream<Long> origins =
-        Stream.concat(Stream.of(cells.self()), cells.all().stream().map(Cells.Member::id))
+        Stream.concat(Stream.of(cells.self()), cells.met().stream().map(Cells.Member::id))
             .filter(id -> !id.isFirst())
             .map(id -> id.origin() ^ cells.lineage().copy());
     // A restored first cell's own list may still have the number of the cluster that it replaced.

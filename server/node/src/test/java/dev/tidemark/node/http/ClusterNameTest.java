@@ -116,6 +116,15 @@ class ClusterNameTest {
   }
 
   @Test
+  void norByTheOriginOfACellThatHasNotJoinedIt() {
+    var east = new CellId("east", 77, 0);
+    var fromBackup = new Cells.Member(east, List.of(), true);
+    own = ClusterName.of(3, new Cells(CellId.FIRST, 1, List.of(fromBackup)));
+
+    assertThat(writeFor(ClusterName.of(2, cells(2, CellId.FIRST, east))).status()).isEqualTo(421);
+  }
+
+  @Test
   void noCellOfATrialCopyTakesTheLiveServicesCalls() {
     var east = new CellId("east", 77, 0);
     List<ClusterName> live =
