@@ -1,6 +1,6 @@
 # ROW-30: beside a stream of patches, a large draft was never published
 
-**Open** for a worker whose disk cannot keep rows that must be read whole, and otherwise fixed. **Found by** the model that listed the known bugs of 0.4.0, as a lead.
+**Open** for patches of rows of over 60 KB on a worker whose disk cannot keep those, and otherwise fixed. **Found by** the model that listed the known bugs of 0.4.0, as a lead.
 
 **How it showed.** The collection got patches all the time, and a job that works out what they did took over 10 s. The publish got 503 for as long as the stream lasted. Nothing was lost.
 
@@ -25,6 +25,8 @@ That alone would gain nothing for a patch. It must know that its row stays withi
 
 `PartsOfObjectsTest.onlyTheFirstJobOfAPublishReadsTheFieldsThatNoPatchTests` gives a real worker's builder a disk that keeps nothing, and fails without the change. This part was not run on real processes.
 
-**Cost.** During a publish, one worker's disk may hold all the collection's rows. Its first job makes several requests for each large object, one after another, where it made one. The bounds take up to 3 MB of its heap.
+**Objects that came only whole.** Three kinds were still fetched for each job: those that an earlier release wrote without checksums for their blocks, those of under 4 MiB, and those with any row that may pass 32 KB. The first job of a publish now works out the missing checksums, for objects of 512 KiB or more, and notes which rows are long (`ObjectNotes`). The checksums are believed because they add up to the object's own. The same test has a case for each kind, and all three fail without the change. This was not run on real processes with a small disk either.
 
-**What is left.** A worker that cannot keep the rows, with as much again free, still fetches these for each job: objects that an earlier release wrote without those checksums, objects of under 4 MiB, and those whose rows may pass 32 KB. `SwitchesTest.itIsPublishedIfTheWorkerCannotKeepRowsThatComeOnlyWhole` is expected to fail.
+**Cost.** During a publish, one worker's disk may hold all the collection's rows. Its first job makes several requests for each large object, one after another, where it made one. The notes take up to a sixty-fourth of its heap.
+
+**What is left.** Whether a patch takes a row past 1 MiB is known without its values only if the row has under about 60 KB. For a longer one the job fetches all fields of its object. So does a worker that cannot keep objects of under 512 KiB. `SwitchesTest.itIsPublishedIfTheWorkerCannotKeepRowsThatComeOnlyWhole` models such jobs, and is expected to fail.

@@ -1,12 +1,13 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.ObjectParts;
+import dev.tidemark.engine.RowBounds;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The parts of a rows object that a job has asked for so far. Each has a buffer of its own, so no
@@ -33,9 +34,14 @@ final class RowsParts {
     return byStart.computeIfAbsent(start, this::fetch);
   }
 
-  /** See {@link ObjectParts#mostRowBytes}. */
-  long mostRowBytes(LongSupplier find) {
-    return object.mostRowBytes().updateAndGet(known -> known == 0 ? find.getAsLong() : known);
+  /** See {@link ObjectParts#rowBounds}. */
+  RowBounds rowBounds(Supplier<RowBounds> find) {
+    RowBounds known = object.rowBounds().get();
+    if (known == null) {
+      known = find.get();
+      object.rowBounds().set(known);
+    }
+    return known;
   }
 
   private ByteBuffer fetch(int start) {

@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.RowFields;
+import dev.tidemark.engine.RowBounds;
 import dev.tidemark.engine.SortableBytes;
 import dev.tidemark.engine.values.StoredFields;
 import dev.tidemark.model.Field;
@@ -9,7 +10,9 @@ import dev.tidemark.model.FieldType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -86,15 +89,22 @@ final class StoredRows {
   private long boundOfAllRows() {
     long most = mostRawBytes;
     if (most == 0) {
-      RowsParts parts = rows.parts();
-      most = parts == null ? sumOfFieldBounds() : parts.mostRowBytes(this::sumOfFieldBounds);
+      most = 1 + IntStream.range(0, header.fields()).mapToLong(this::boundOfField).sum();
       mostRawBytes = most;
     }
     return most;
   }
 
-  private long sumOfFieldBounds() {
-    return 1 + IntStream.range(0, header.fields()).mapToLong(this::boundOfField).sum();
+  /** One long row would otherwise have each job fetch all fields, to measure its patched rows. */
+  private RowBounds boundsOfRows() {
+    var longer = new HashMap<Integer, Long>();
+    for (int row = 0; row < rows.size() && boundOfAllRows() > USEFUL_BOUND_BYTES; row++) {
+      long bytes = isDelete(row) ? 0 : new Fields(row).rawBytes();
+      if (bytes > USEFUL_BOUND_BYTES) {
+        longer.put(row, bytes);
+      }
+    }
+    return new RowBounds(Math.min(boundOfAllRows(), USEFUL_BOUND_BYTES), Map.copyOf(longer));
   }
 
   private long boundOfField(int place) {
@@ -176,6 +186,10 @@ final class StoredRows {
 
     @Override
     public long mostRawBytes() {
+      RowsParts parts = rows.parts();
+      if (parts != null) {
+        return parts.rowBounds(StoredRows.this::boundsOfRows).of(row);
+      }
       return boundOfAllRows() <= USEFUL_BOUND_BYTES ? boundOfAllRows() : rawBytes();
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.ObjectParts;
 import dev.tidemark.engine.ObjectSource;
+import dev.tidemark.engine.RowBounds;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.BlockChecksums;
 import dev.tidemark.store.Checksums;
@@ -21,17 +22,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the inputs of a build through the cache, side by side and checksummed. */
 final class Fetcher {
@@ -42,8 +43,8 @@ final class Fetcher {
   private static final long HEAP_BYTES_IN_ALL =
       Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  /** Objects that come in parts have 4 MiB or more, and each bound takes about 200 bytes. */
-  private static final int MAX_ROW_BOUNDS = 16_384;
+  /** The parts that any job reads of a shorter object come to most of it. */
+  private static final long LEAST_BYTES_IN_PARTS = 512 << 10;
 
   /** Work on fetched objects, whose bytes it must not keep. */
   interface Use<T> {
@@ -55,9 +56,7 @@ final class Fetcher {
   private final Threads threads;
   private final RecentObjects recent;
   private final long keptMs;
-
-  /** Each {@link ObjectParts#mostRowBytes} that a job has found, the last used last. */
-  private final SequencedMap<StoredObject, Long> rowBounds = new LinkedHashMap<>();
+  private final ObjectNotes notes = new ObjectNotes();
 
   /** {@code keptMs} is how long a file stays in the cache after the last build that named it. */
   Fetcher(
@@ -83,23 +82,12 @@ final class Fetcher {
   <T> T with(List<StoredObject> objects, List<StoredObject> shared, Use<T> use) throws IOException {
     try (var source = new Cached(Set.copyOf(shared))) {
       T result = source.passTo(objects, use);
-      source.bounds.forEach((object, bound) -> keepRowBound(object, bound.get()));
+      // Only now is it known that the files which these were found in were good.
+      source.bounds.forEach(
+          (object, found) ->
+              Optional.ofNullable(found.get()).ifPresent(it -> notes.note(object, it)));
       return result;
     }
-  }
-
-  /** Only for a bound whose files were still good when its job ended. */
-  private synchronized void keepRowBound(StoredObject object, long bound) {
-    if (bound > 0) {
-      rowBounds.putLast(object, bound);
-    }
-    if (rowBounds.size() > MAX_ROW_BOUNDS) {
-      rowBounds.pollFirstEntry();
-    }
-  }
-
-  private synchronized AtomicLong rowBoundOf(StoredObject object) {
-    return new AtomicLong(rowBounds.getOrDefault(object, 0L));
   }
 
   /**
@@ -206,7 +194,8 @@ final class Fetcher {
     /** The objects that stay on the disk, and the parts of them that have been asked for. */
     private final Set<StoredObject> shared = ConcurrentHashMap.newKeySet();
 
-    private final Map<StoredObject, AtomicLong> bounds = new ConcurrentHashMap<>();
+    private final Map<StoredObject, AtomicReference<@Nullable RowBounds>> bounds =
+        new ConcurrentHashMap<>();
     private final Map<StoredObject, Hold> holds = new HashMap<>();
     private boolean closed;
 
@@ -259,21 +248,40 @@ final class Fetcher {
     }
 
     private boolean comesInParts(StoredObject object) {
-      return BlockChecksums.suit(object.length()) && atHand(object).isEmpty();
+      return (BlockChecksums.suit(object.length())
+              || (shared.contains(object) && object.length() >= LEAST_BYTES_IN_PARTS))
+          && atHand(object).isEmpty();
     }
 
     private ObjectParts partsOf(StoredObject object) throws IOException {
+      if (!comesInParts(object)) {
+        return ObjectParts.of(readIntact(object));
+      }
       Optional<BlockChecksums> blocks =
-          comesInParts(object) && !hold(object).hasFile()
-              ? tryPart(object, BlockChecksums.listOf(object))
-                  .flatMap(list -> BlockChecksums.read(object, list))
-              : Optional.empty();
-      return blocks.isEmpty()
-          ? ObjectParts.of(readIntact(object))
-          : new ObjectParts(
-              Math.toIntExact(object.length()),
-              (from, length) -> readPart(object, blocks.get(), from, length),
-              bounds.computeIfAbsent(object, Fetcher.this::rowBoundOf));
+          hold(object).hasFile() ? Optional.empty() : blocksOf(object);
+      return new ObjectParts(
+          Math.toIntExact(object.length()),
+          blocks.isEmpty()
+              ? readIntact(object).slice()::slice
+              : (from, length) -> readPart(object, blocks.get(), from, length),
+          bounds.computeIfAbsent(object, _ -> new AtomicReference<>(notes.boundsOf(object))));
+    }
+
+    /**
+     * Empty if it must be read whole. A publish's job then works the checksums out for the next,
+     * since the disk may lack room to keep the object ({@code PartsOfObjectsTest}).
+     */
+    private Optional<BlockChecksums> blocksOf(StoredObject object) throws IOException {
+      Optional<BlockChecksums> blocks = notes.blocksOf(object);
+      if (blocks.isEmpty() && BlockChecksums.suit(object.length())) {
+        blocks =
+            tryPart(object, BlockChecksums.listOf(object))
+                .flatMap(list -> BlockChecksums.read(object, list));
+      }
+      if (blocks.isEmpty() && shared.contains(object)) {
+        BlockChecksums.of(object, readIntact(object)).ifPresent(it -> notes.note(object, it));
+      }
+      return blocks;
     }
 
     private ByteBuffer readPart(StoredObject object, BlockChecksums blocks, int from, int length) {

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs beside a large segment, nearly all of which is one column that few of them need. */
 class PartsOfObjectsTest {
@@ -68,12 +70,17 @@ class PartsOfObjectsTest {
             0,
             new RecentObjects(0),
             rules -> rules);
+    store(1_500, 1);
+  }
+
+  private void store(int count, int wordsOfFirst) throws IOException {
     String rows =
-        IntStream.range(0, 1_500)
+        IntStream.range(0, count)
             .mapToObj(
                 n ->
-                    "{'id':'r%d','title':'oak %d','notes':'%d%s'}\n"
-                        .formatted(n, n, n, "x".repeat(4_000)))
+                    "{'id':'r%d','title':'%s%d','notes':'%d%s'}\n"
+                        .formatted(
+                            n, "oak ".repeat(n == 0 ? wordsOfFirst : 1), n, n, "x".repeat(4_000)))
             .collect(Collectors.joining());
     large = piece(compact(seal(rows), List.of()), Segment.Origin.COMPACT);
     file = storeDir.resolve(large.content().rows().file());
@@ -88,14 +95,36 @@ class PartsOfObjectsTest {
   }
 
   /** This worker's disk keeps nothing from one job to the next. */
-  @Test
-  void onlyTheFirstJobOfAPublishReadsTheFieldsThatNoPatchTests() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"usual", "without checksums", "short", "with a long row"})
+  void onlyTheFirstJobOfAPublishReadsTheFieldsThatNoPatchTests(String object) throws IOException {
+    switch (object) {
+      case "without checksums" -> {
+        bytes = objectAlone();
+        Files.write(file, bytes);
+      }
+      case "short" -> store(750, 1);
+      case "with a long row" -> store(1_500, 20_000);
+      default -> {}
+    }
     assertThat(carry(PATCH)).hasSize(1);
     assertThat(disk).isEmptyDirectory();
     damage(200_000, bytes.length - 200_000);
 
     assertThat(carry(PATCH.replace("500", "700"))).hasSize(1);
     assertThat(carry(PATCH.replace("500", "absent"))).isEmpty();
+  }
+
+  /** Its bound is its own length, and not that of the rows around it. */
+  @Test
+  void aPatchThatTakesALongRowPastTheLimitIsIgnoredByEveryJob() throws IOException {
+    store(1_500, 260_000);
+    String patch = "{'id':'r0','_patch':true,'notes':['%s','%s','%s']}";
+    String tooLong = patch.formatted("a".repeat(4_096), "b".repeat(4_096), "c".repeat(4_096));
+
+    assertThat(carry(tooLong)).isEmpty();
+    assertThat(carry(tooLong)).isEmpty();
+    assertThat(carry(patch.formatted("a", "b", "c"))).hasSize(1);
   }
 
   private List<Content> carry(String line) throws IOException {

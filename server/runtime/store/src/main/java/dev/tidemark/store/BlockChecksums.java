@@ -65,6 +65,15 @@ public final class BlockChecksums {
         .filter(all -> all.covering(0, object.length()).equals(object));
   }
 
+  /** Those of an object that was stored without them. Empty unless these are its bytes. */
+  public static Optional<BlockChecksums> of(StoredObject object, ByteBuffer bytes) {
+    return read(object, listFor(bytes));
+  }
+
+  public long heapBytes() {
+    return (long) Integer.BYTES * sums.length;
+  }
+
   /** The blocks that have some bytes of the object, as an object of their own. */
   public StoredObject covering(long from, long length) {
     long start = from - from % BLOCK_BYTES;
