@@ -17,4 +17,4 @@ Some clusters have come apart already. Their spans mean the same, since no tail 
 
 **Cost.** The digest leaves out what sound members may differ in: those fields, of which it has the span by its meaning, and the receipts, whose table's layout depends on the snapshot. A new leader walks each piece's name once.
 
-**Tests.** `EveryCutTest` replays logs that the two earlier formats' own code wrote, and compares the catalog with that code's snapshot after every entry. It keeps 13 runs, and 64 were tried. `OtherSpanTest` has the node, and `CatalogReplicaTest` the digest.
+**Tests.** `EveryCutTest` replays logs that each earlier format's own code wrote, and compares the catalog with that code's snapshot after every entry. It keeps 25 runs, and 134 were tried. Formats 1 to 3 came later, and found [UPGRADE-8](UPGRADE-8.md). `OtherSpanTest` has the node, and `CatalogReplicaTest` the digest.

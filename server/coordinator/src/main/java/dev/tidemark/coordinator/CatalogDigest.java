@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailSpan;
@@ -84,20 +85,24 @@ final class CatalogDigest {
               at(piece.segment().change(), digest(piece.shards()))
                   + piece.content().rows().crc32c());
       case TailEntries entries -> at(entries.size(), entries.rows());
+      // Releases 0.4.0 and 0.5.0 replayed format 2 with fields that its snapshots lack.
+      case Draft draft when draft.sinceFork() == null -> ofParts(draft.asInFormat2());
       case Collection<?> items -> items.stream().mapToLong(item -> at(1, digest(item) + 1)).sum();
       case Map<?, ?> map ->
           map.entrySet().stream()
               .mapToLong(it -> at(digest(it.getKey()), digest(it.getValue()) + 1))
               .sum();
-      case Record _ -> {
-        long sum = 0;
-        for (Part part : PARTS.get(value.getClass())) {
-          sum += at(part.place(), digest(read(part, value)));
-        }
-        yield sum;
-      }
+      case Record record -> ofParts(record);
       default -> 0; // Bytes have their checksum beside them.
     };
+  }
+
+  private static long ofParts(Record value) {
+    long sum = 0;
+    for (Part part : PARTS.get(value.getClass())) {
+      sum += at(part.place(), digest(read(part, value)));
+    }
+    return sum;
   }
 
   private static long at(long place, long value) {

@@ -114,6 +114,25 @@ class CatalogReplicaTest {
   }
 
   @Test
+  void membersThatAnEarlierUpgradeLeftApartInADraftOfFormat2StillAgree(@TempDir Path dir)
+      throws IOException {
+    var shop = new Shop(ObjectStore.open(dir.toString()));
+    shop.create("shop");
+    var drafted = new CatalogRecord.Drafted(shop.state("shop").spec().named("shop/a"), true, true);
+    assertThat(shop.catalog.apply(new RecordBatch(shop.catalog.position(), List.of(drafted)), 2))
+        .isTrue();
+    var readFromSnapshot = new Catalog(shop.image());
+    var replayedBy050 = new Catalog(shop.image());
+    shop.seal("shop/a");
+    assertThat(readFromSnapshot.apply(shop.batches.getLast(), 2)).isTrue();
+    assertThat(replayedBy050.apply(shop.batches.getLast(), 4)).isTrue();
+
+    assertThat(replayedBy050.image()).isNotEqualTo(readFromSnapshot.image());
+    assertThat(CatalogDigest.of(replayedBy050.image()))
+        .isEqualTo(CatalogDigest.of(readFromSnapshot.image()));
+  }
+
+  @Test
   void aBreakTakesEffectOnceEvenIfItsClockIsBehindTheCatalogsNumbers() {
     long restored = Restore.base(1_800_000_000_000L);
     long behind = restored - Restore.base(600_000);

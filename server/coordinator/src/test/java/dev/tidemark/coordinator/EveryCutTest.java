@@ -44,6 +44,7 @@ class EveryCutTest {
             .as("after entry %d", stored.position())
             .isEqualTo(contentOf(stored));
         assertThat(CatalogDigest.of(replayed)).isEqualTo(CatalogDigest.of(stored));
+        assertThat(replica.loggedBytes()).isEqualTo(new Catalog(stored).loggedBytes());
       }
     }
     assertThat(replica.position()).isGreaterThan(20);

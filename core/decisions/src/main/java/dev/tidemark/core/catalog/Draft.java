@@ -157,6 +157,14 @@ public record Draft(
         rows.spec(), rows.through(), rows.pieces(), Collections.unmodifiableMap(positions));
   }
 
+  /**
+   * As it is read from a snapshot of format 2, which has neither {@code filled} nor {@code
+   * changed}.
+   */
+  public Draft asInFormat2() {
+    return new Draft(fromCurrent, follows, 0, lastOwn, overrun, leftOut, false, sinceFork);
+  }
+
   Draft afterFilling() {
     return new Draft(fromCurrent, follows, lastOwn, lastOwn, overrun, leftOut, changed, sinceFork);
   }

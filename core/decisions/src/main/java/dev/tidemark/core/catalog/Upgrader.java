@@ -33,6 +33,17 @@ public final class Upgrader {
   }
 
   void replay(CatalogRecord record) {
+    apply(record);
+    if (format < 3
+        && record instanceof CatalogRecord.OfCollection edited
+        && catalog.collection(edited.collection()).map(CollectionState::draft).isPresent()) {
+      // An edit in the name of a seal would count its bytes in the log again.
+      var nothing = new CatalogRecord.Retired(edited.collection(), List.of());
+      catalog.edit(nothing, edit -> edit.set(edit.draft().asInFormat2()));
+    }
+  }
+
+  private void apply(CatalogRecord record) {
     switch (record) {
       case CatalogRecord.Redefined r when format < 3 ->
           catalog.edit(r, edit -> edit.redefineAtOnce(r.spec()));
