@@ -17,3 +17,5 @@
 **Checked by** a second model, which did not write this argument. It holds, since three of the manual's promises force the test's answer. Without a filter, 11 rows have every word, so the search does not loosen. A facet counts the matches exactly, so it shows north with 1. And choosing a value gives just that count. An answer of 15 must break one of them.
 
 It tried each. With `filter` built to act as `scope`, `norDoTheyNarrowIt` passed, and a value that was shown with 3 gave 23 (`choosingAFacetValueGivesJustItsCount`). The other two were only reasoned. To show each value with what choosing it would give makes a facet count rows that are no matches. To loosen the unfiltered search until every possible filter has enough rows is to loosen fully always, since a filter can pick one row. So this is a choice between two meanings, and a search has both: `filter` and `scope`.
+
+**Checked by** a third model, by reasoning alone, which looked for a part that could still be mended. A refusal would have to meet every filtered search that gives fewer than 10 rows, since that is just what choosing a rare facet value sends. Loosening only searches that ask for no facets fails too: the count that was shown came from an earlier request, and the next one need not ask for facets. Loosening only under filters that no facet can produce, such as `not`, would let a narrower filter give more rows than a wider one. The argument stands.
