@@ -55,7 +55,7 @@ public record SearchResponse(
         version, through, total, others, facets, cursor, explain, stats, matched, groups);
   }
 
-  public SearchResponse withCursor(String other) {
+  public SearchResponse withCursor(@Nullable String other) {
     return new SearchResponse(
         version, through, total, hits, facets, other, explain, stats, matched, groups);
   }

@@ -49,7 +49,7 @@ class LeadersTest {
   private final Map<Integer, Long> logEnds = new ConcurrentHashMap<>();
 
   @AutoClose
-  private final ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+  private final ServerSocket silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
 
   @TempDir Path bookmarks;
 

@@ -28,7 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A search at the documented limits gets the same answer from three nodes and, once they are
- * drained, from a larger one. The nodes have the heap that the manual gives, and none runs out of it.
+ * drained, from a larger one. The nodes have the heap that the manual gives, and none runs out of
+ * it.
  */
 @Tag("slow")
 class LimitsOnAnyNodesTest {

@@ -311,7 +311,7 @@ class KafkaFaultsTest {
     run("certs", DIR.resolve("certs").toString(), "127.0.0.1");
     var tls = new Tls(DIR.resolve("certs/127.0.0.1"));
     SSLContext context = ((JdkSslContext) tls.publicServer()).context();
-    InetAddress loopback = InetAddress.getByName("127.0.0.1");
+    InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
     try (var node = context.getServerSocketFactory().createServerSocket(0, 1, loopback)) {
       node.setSoTimeout(120_000);
       scene.put(0, shop, "a", 1);
