@@ -85,7 +85,7 @@ class ExternalChangeTest extends WorkerFixture {
   @ValueSource(booleans = {false, true})
   void theCatalogIsToldOfDeletesThatHaveNoRevision(boolean revised) throws Exception {
     byte[] body =
-        ("{'id':'a','_delete':true,'_if':[{'field':'price','gt':1}]}\n{'id':'b','_delete':true%s}")
+        "{'id':'a','_delete':true,'_if':[{'field':'price','gt':1}]}\n{'id':'b','_delete':true%s}"
             .formatted(revised ? ",'_revision':7" : "")
             .replace('\'', '"')
             .getBytes(StandardCharsets.UTF_8);
