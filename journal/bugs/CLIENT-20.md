@@ -29,6 +29,7 @@ From a backup with no note of the successor, that rehearsal has the same inputs 
 - It offers its name only to clients of a cluster that it knows to be gone.
 - It uses a cell's origin only once that cell has joined it.
 - It is a copy if its source answers, or any first cell that answers has cells and is no trial. It then offers its name to nobody, and mixes its origins.
+- A first cell that is given a restored cell whose origin it never knew mixes its origins from then on.
 
 What is left is a rehearsal of *all* cells, with `--assume-stopped`, that can neither reach nor know of the live ones. It has the inputs of a real restore. `BackupTest.soIsOneBesideAnEarlierRestoreUnlessThatWasATrial` and `ClusterNameTest.norByTheOriginOfACellThatHasNotJoinedIt` show the rest.
 

@@ -78,6 +78,12 @@ public record Cells(
     return new Cells(self, revision, all, forgotten, clashes, homesFrom, lineage.replacing(groups));
   }
 
+  /** With this as its {@link Lineage#copy}. */
+  public Cells asCopy(long mark) {
+    var marked = new Lineage(lineage.replaced(), lineage.beside(), lineage.newcomers(), mark);
+    return new Cells(self, revision, all, forgotten, clashes, homesFrom, marked);
+  }
+
   public boolean hasReplaced(long group) {
     return lineage.replaced().contains(group);
   }

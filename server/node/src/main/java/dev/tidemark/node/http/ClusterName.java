@@ -54,9 +54,7 @@ public record ClusterName(String header, List<Long> replaces) {
 
   private static Stream<Long> knownToAll(Cells cells) {
     Stream<Long> origins =
-        Stream.concat(Stream.of(cells.self()), cells.met().stream().map(Cells.Member::id))
-            .filter(id -> !id.isFirst())
-            .map(id -> id.origin() ^ cells.lineage().copy());
+        cells.met().stream().map(cell -> cell.id().origin() ^ cells.lineage().copy());
     // A restored first cell's own list may still have the number of the cluster that it replaced.
     return cells.self().isFirst()
         ? origins

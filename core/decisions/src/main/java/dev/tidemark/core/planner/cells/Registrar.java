@@ -287,6 +287,13 @@ public final class Registrar {
     Cells.Member known = cells.find(cell).orElseThrow();
     planner.record(new CatalogRecord.Bound(cell, call.names()));
     membership.raiseFloor(restored.generation());
+    // The service that it comes from may run on, and go by its origin.
+    boolean isForeign =
+        Stream.concat(Stream.of(known.id()), cells.forgotten().stream())
+            .noneMatch(it -> it.origin() == restored.origin());
+    if (isForeign && planner.catalog().level() >= FeatureLevels.SECOND) {
+      planner.record(new CatalogRecord.CellsSet(cells.asCopy(restored.generation())));
+    }
     var heir = new Cells.Member(restored, List.of(), known.awaited(), call.live().coordinators());
     set(
         cells.all().stream().map(each -> each.equals(known) ? heir : each).toList(),

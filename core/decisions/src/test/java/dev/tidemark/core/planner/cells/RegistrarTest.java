@@ -152,6 +152,18 @@ class RegistrarTest {
     assertThat(markOf(east.join(copy))).isZero();
   }
 
+  @Test
+  void soIsAServiceThatRestoresAnothersCellButNotOneThatRestoresItsOwn() {
+    east.join(first);
+    Group scratch = Group.alone();
+    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
+    assertThat(markOf(twin.join(scratch))).isNotZero().isEqualTo(markOf(scratch));
+
+    first.forget("east", 2 * BASE);
+    Group heir = Group.cell("east", 9).join(first).restore(east.image(), first, 3 * BASE);
+    assertThat(markOf(heir.join(first))).isZero();
+  }
+
   private static long markOf(Group group) {
     return group.membership.cells().lineage().copy();
   }
