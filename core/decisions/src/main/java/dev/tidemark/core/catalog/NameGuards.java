@@ -55,7 +55,8 @@ public final class NameGuards {
   /** What to record before a catalog's level is raised to {@code level}. */
   public static List<CatalogRecord> beforeLevel(Catalog catalog, int level) {
     boolean crosses = catalog.level() < FeatureLevels.SECOND && level >= FeatureLevels.SECOND;
-    return crosses && catalog.receipts().size() > 0
+    // The first cell also warns those who would move a name out of another.
+    return crosses && (catalog.receipts().size() > 0 || catalog.directory().names() > 0)
         ? List.of(new CatalogRecord.Called(0, List.of(EARLIER), 0, 0))
         : List.of();
   }

@@ -441,6 +441,8 @@ class MovedNameTest {
 
     assertThatThrownBy(() -> service.bind(SHOP, "west"))
         .hasMessageContainingAll("is in use in cell east", "do not drop it yet");
+    Service.CELLS.forEach(this::finalizeIn);
+    assertThatThrownBy(() -> service.bind(SHOP, "west")).hasMessageContaining("do not drop it yet");
   }
 
   @Test
