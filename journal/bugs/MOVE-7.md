@@ -10,6 +10,8 @@
 
 That left the plain `drop`, which the earlier manual used. The repair of a spoiled collection also is a backup, later writes and a drop, so the caller has to say which is meant. `backup --collection` records its last write in the catalog. In a service with cells, a drop after a later write gets 409, unless it has `discard_changes` (`DropAfterBackup`). The refusal tells the owner of a spoiled collection to leave the backup alone, since another run would spoil that too.
 
+A tester found that a scheduled backup of the same collection lifted the refusal. The record now names the location, and once there are two, no later backup lifts it (`aBackupToAnotherPlaceDoesNotMakeTheDropSafe`).
+
 | also weighed | why not |
 | --- | --- |
 | Refuse in any cluster. | It was built first, as "Refuse the steps of a move that would leave something behind". A cluster without cells moves nothing, so its programs would break for no gain. |
@@ -19,6 +21,6 @@ That left the plain `drop`, which the earlier manual used. The repair of a spoil
 
 **Cost.** Each try of `--drop` holds writes back for up to 2 s, as any drop does. With cells, a program that backs up single collections, writes to them and drops them must pass `discard_changes`. So must one that drops an own engine's collection after such a backup and a restart of the coordinators, which moves its numbers.
 
-**What it leaves.** The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
+**What it leaves.** A plain drop does not notice a draft, checkpoint or setting that is newer than the backup. The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
 
 **Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aMoveThatEndsWithAPlainDropLosesNoWrite`, which was expected to fail and now expects the refusal. `MovedNameTest.aDropThatWouldLoseWritesSinceTheBackupMustSaySo` adds a change of leader.

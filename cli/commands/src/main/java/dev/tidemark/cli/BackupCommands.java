@@ -66,7 +66,7 @@ abstract class BackupCommands implements Callable<Integer> {
         throws IOException {
       Manifest taken =
           Backup.take(catalog, objects, backup, collection, System.currentTimeMillis(), progress);
-      catalog.backedUp(taken);
+      catalog.backedUp(taken, backup);
       return taken;
     }
 

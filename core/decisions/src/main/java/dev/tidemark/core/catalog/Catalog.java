@@ -208,7 +208,7 @@ public final class Catalog {
           edit(r, edit -> edit.promoteTail(r.length(), r.leaders()));
       case CatalogRecord.TailMeasured r -> edit(r, edit -> edit.measureTail(r.measure()));
       case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));
-      case CatalogRecord.BackedUp r -> edit(r, edit -> edit.backedUp(r.lastWrite()));
+      case CatalogRecord.BackedUp r -> edit(r, edit -> edit.backedUp(r.latest()));
       case CatalogRecord.RewriteOrdered r -> edit(r, CollectionEdit::orderRewrite);
       case CatalogRecord.NextChosen r -> edit(r, edit -> edit.chooseNext(r.changes()));
       case CatalogRecord.NextAbandoned r -> edit(r, CollectionEdit::abandonNext);

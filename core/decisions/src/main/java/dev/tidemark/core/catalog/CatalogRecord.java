@@ -243,7 +243,7 @@ public sealed interface CatalogRecord {
   record Discarded(String collection, long change) implements OfCollection {}
 
   /** See {@link CollectionState#backedUp}. It needs feature level 2. */
-  record BackedUp(String collection, long lastWrite) implements OfCollection {}
+  record BackedUp(String collection, DropAfterBackup.Mark latest) implements OfCollection {}
 
   record RewriteOrdered(String collection) implements OfCollection {}
 

@@ -48,7 +48,7 @@ final class CollectionEdit {
   private Tail tail;
   private long ageOffset;
   private @Nullable FurthestPositions furthest;
-  private @Nullable Long backedUp;
+  private DropAfterBackup.@Nullable Mark backedUp;
 
   CollectionEdit(CollectionState state) {
     before = state;
@@ -119,8 +119,8 @@ final class CollectionEdit {
     ageOffset = epochs;
   }
 
-  void backedUp(long lastWrite) {
-    backedUp = lastWrite;
+  void backedUp(DropAfterBackup.Mark latest) {
+ backedUp = latest.after(backedUp);
   }
 
   void orderRewrite() {

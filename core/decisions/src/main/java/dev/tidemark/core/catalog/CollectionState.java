@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources the position of each stream, as of the newest saved seal
  * @param ageOffset see {@link Catalog#ageOf}
  * @param furthest to be read by {@link FurthestPositions#of}
- * @param backedUp the last write in the latest backup of it alone. See {@link DropAfterBackup}.
+ * @param backedUp null unless it has been backed up by itself
  */
 public record CollectionState(
     CollectionSpec spec,
@@ -51,7 +51,7 @@ public record CollectionState(
     Tail tail,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageOffset,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FurthestPositions furthest,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long backedUp) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) DropAfterBackup.@Nullable Mark backedUp) {
 
   public CollectionState {
     sources = Objects.requireNonNullElse(sources, Map.of());

@@ -1,4 +1,5 @@
 package dev.tidemark.core.catalog;
+import org.jspecify.annotations.Nullable;
 
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -9,6 +10,23 @@ import dev.tidemark.model.TidemarkException;
  * collection, so its caller has to ({@code MovedNameTest}).
  */
 public final class DropAfterBackup {
+  /**
+   * What a collection's backups of it alone have.
+   *
+   * @param lastWrite the last that all of them are known to have
+   * @param location a hash of where they are, or {@link #SEVERAL}
+   */
+  public record Mark(long lastWrite, long location) {
+    private static final long SEVERAL = 0;
+
+    /** A scheduled backup says nothing of the one that a move will restore. */
+    Mark after(@Nullable Mark earlier) {
+      return earlier == null || earlier.location == location
+          ? this
+          : new Mark(earlier.lastWrite, SEVERAL);
+    }
+  }
+
   private DropAfterBackup() {}
 
   /** Rises with each write. An own engine's compactions and swaps count, as they are not ours. */
@@ -18,13 +36,13 @@ public final class DropAfterBackup {
 
   /** A cluster that has no cells moves nothing, so its drops are never refused. */
   public static void requireNothingLost(Catalog catalog, CollectionState state) {
-    Long backedUp = state.backedUp();
+    Mark backedUp = state.backedUp();
     if (backedUp != null
-        && backedUp != lastWriteOf(state)
+        && backedUp.lastWrite() != lastWriteOf(state)
         && catalog.directory().cells().isPresent()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
-          ("%1$s has changed since it was backed up by itself, so a move to another cell would lose"
+          ("%1$s has changed since a backup of it alone, so a move to another cell would lose"
                   + " writes. If you are moving it, run that backup again with --drop. If it is"
                   + " spoiled or unwanted, leave the backup as it is and run `tidemark drop %1$s"
                   + " --discard-changes`, or send {\"discard_changes\": true}")

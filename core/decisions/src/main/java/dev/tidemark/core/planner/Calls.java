@@ -469,7 +469,7 @@ final class Calls {
             .ifPresent(
                 it ->
                     it.replicas()
-                        .record(new CatalogRecord.BackedUp(c.collection(), c.lastWrite())));
+                        .record(new CatalogRecord.BackedUp(c.collection(), new DropAfterBackup.Mark(c.lastWrite(), c.location()))));
         yield true;
       }
       case Call.HoldFiles c -> {

@@ -487,9 +487,25 @@ class MovedNameTest {
     drop(alone, false);
   }
 
+  @Test
+  void aBackupToAnotherPlaceDoesNotMakeTheDropSafe() {
+    recreateIn("east");
+    Rig east = service.cell("east");
+    noteBackup(east, 1);
+    noteBackup(east, 3);
+    writePlainly("later");
+    noteBackup(east, 3);
+
+    assertThatThrownBy(() -> drop(east, false)).hasMessageContaining("--drop");
+  }
+
   private static void noteBackup(Rig cell) {
+    noteBackup(cell, 1);
+  }
+
+  private static void noteBackup(Rig cell, long location) {
     CollectionState state = cell.state(SHOP);
-    cell.call(new Call.BackedUp(SHOP, state.spec().id(), DropAfterBackup.lastWriteOf(state)));
+    cell.call(new Call.BackedUp(SHOP, state.spec().id(), DropAfterBackup.lastWriteOf(state), location));
   }
 
   private void drop(Rig cell, boolean discards) {

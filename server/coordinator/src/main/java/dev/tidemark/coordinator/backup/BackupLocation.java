@@ -1,4 +1,6 @@
 package dev.tidemark.coordinator.backup;
+import java.nio.charset.StandardCharsets;
+import dev.tidemark.model.Sha256;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -149,6 +151,13 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
             e);
       }
     }
+  }
+
+  /** Tells it from other locations. It is never 0. */
+  long hash() {
+    String name = volume.toString();
+    String whole = name.startsWith("s3://") ? name : Path.of(name).toAbsolutePath().normalize().toString();
+    return Sha256.first64Bits(whole.getBytes(StandardCharsets.UTF_8)) | 1;
   }
 
   @Override

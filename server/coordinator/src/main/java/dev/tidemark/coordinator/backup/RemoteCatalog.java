@@ -168,7 +168,7 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   /** After a backup of one collection, has a drop refused that would lose later writes. */
-  public void backedUp(Manifest backup) {
+  public void backedUp(Manifest backup, BackupLocation at) {
     if (backup.catalog().level() < FeatureLevels.SECOND) {
       return;
     }
@@ -176,7 +176,7 @@ public final class RemoteCatalog implements LiveCatalog {
       if (state.spec().name().equals(backup.only())) {
         var call =
             new Call.BackedUp(
-                state.spec().name(), state.spec().id(), DropAfterBackup.lastWriteOf(state));
+                state.spec().name(), state.spec().id(), DropAfterBackup.lastWriteOf(state), at.hash());
         patiently(() -> ask(leader(), BACKED_UP, call));
       }
     }
