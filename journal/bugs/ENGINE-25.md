@@ -20,14 +20,15 @@ A draft that is no following copy misses a withdrawal, as it does any compaction
 
 **How it showed.** An `open` that crashed the engine was blamed on its seal's last file, so a compaction of the named segment removed a good one. An `open` that was refused for a bad index named the segment's rows.
 
-**Fix.** The node opens the view with its new segments added a few at a time, and then with the bad one's indexes added one at a time (`Culprits`). The first open that fails shows the file. An open that was at a crash used to be repeated whole and alone, and these steps take the place of that repeat.
+**Fix.** The node opens the view with its new segments added a few at a time, and then with the bad one's indexes added one at a time (`Culprits`). The first open that fails shows the file. An open that was at a crash is first repeated whole and alone.
 
 | also weighed | why not |
 | --- | --- |
 | Bisect. | It was built for refusals, and is replaced. Half of its opens fail, and each could end the engine, with the searches of all its collections. |
+| Let the steps take the place of that repeat, to save a crash. | Built, and undone. A tester killed an engine once during a sound open of 64 segments, which then took 66 opens and slowed every search meanwhile. |
 | Look in a second process, whose crash harms no search. | Its memory is in no node's budget, and the manual promises an engine one process on each node. |
 
-**Cost.** Up to 64 opens more for a view that fails, or 64 for each further factor of 64 in its new segments. A bad segment ends each copy's engine twice, as before. It takes a third crash if the segment has several new files and the bad one is not the last, and one more for each such factor.
+**Cost.** Up to 64 opens more for a view that fails, or 64 for each further factor of 64 in its new segments. A bad segment ends each copy's engine three times, where it was twice. It takes a fourth crash if the segment has several new files and the bad one is not the last, and one more for each such factor.
 
 **What it leaves.** An engine that cannot open a segment without its indexes fails in every step, so the segment's rows are named. While an engine starts again, status lists a wait for it that names any one of its objects, with no advice to remove that.
 

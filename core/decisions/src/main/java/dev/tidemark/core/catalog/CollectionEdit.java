@@ -120,7 +120,7 @@ final class CollectionEdit {
   }
 
   void backedUp(DropAfterBackup.Mark latest) {
- backedUp = latest.after(backedUp);
+    backedUp = latest.after(backedUp);
   }
 
   void orderRewrite() {

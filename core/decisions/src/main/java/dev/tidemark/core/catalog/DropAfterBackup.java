@@ -1,8 +1,8 @@
 package dev.tidemark.core.catalog;
-import org.jspecify.annotations.Nullable;
 
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A collection moves to another cell by a backup of it alone, a drop and a restore. A write between

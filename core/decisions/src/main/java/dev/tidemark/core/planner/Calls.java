@@ -469,7 +469,10 @@ final class Calls {
             .ifPresent(
                 it ->
                     it.replicas()
-                        .record(new CatalogRecord.BackedUp(c.collection(), new DropAfterBackup.Mark(c.lastWrite(), c.location()))));
+                        .record(
+                            new CatalogRecord.BackedUp(
+                                c.collection(),
+                                new DropAfterBackup.Mark(c.lastWrite(), c.location()))));
         yield true;
       }
       case Call.HoldFiles c -> {

@@ -731,7 +731,8 @@ public sealed interface Call<R> {
   }
 
   /** Says that a backup of this collection alone is complete. It needs feature level 2. */
-  record BackedUp(String collection, long id, long lastWrite, long location) implements Call<Boolean> {
+  record BackedUp(String collection, long id, long lastWrite, long location)
+      implements Call<Boolean> {
     @Override
     public Class<Boolean> replyType() {
       return Boolean.class;

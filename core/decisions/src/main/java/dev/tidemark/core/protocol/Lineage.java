@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * @param newcomers the cells that some other has yet to hear of. A restore might not find them, so
  *     their word alone does not open the first cell.
  * @param copy tells a service that began as a copy beside its running source from that source,
- *     whose cells have the same origins. So it does one that has restored a cell of another. It is 0 in any other service, and below feature level 2.
+ *     whose cells have the same origins. So it does one that has restored a cell of another. It is
+ *     0 in any other service, and below feature level 2.
  */
 public record Lineage(List<Long> replaced, List<Long> beside, List<String> newcomers, long copy) {
   public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), 0);

@@ -505,7 +505,8 @@ class MovedNameTest {
 
   private static void noteBackup(Rig cell, long location) {
     CollectionState state = cell.state(SHOP);
-    cell.call(new Call.BackedUp(SHOP, state.spec().id(), DropAfterBackup.lastWriteOf(state), location));
+    cell.call(
+        new Call.BackedUp(SHOP, state.spec().id(), DropAfterBackup.lastWriteOf(state), location));
   }
 
   private void drop(Rig cell, boolean discards) {

@@ -1,11 +1,10 @@
 package dev.tidemark.coordinator.backup;
-import java.nio.charset.StandardCharsets;
-import dev.tidemark.model.Sha256;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.BucketVolume;
 import dev.tidemark.store.LostObjectException;
@@ -14,6 +13,7 @@ import dev.tidemark.store.Volume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,7 +156,8 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
   /** Tells it from other locations. It is never 0. */
   long hash() {
     String name = volume.toString();
-    String whole = name.startsWith("s3://") ? name : Path.of(name).toAbsolutePath().normalize().toString();
+    String whole =
+        name.startsWith("s3://") ? name : Path.of(name).toAbsolutePath().normalize().toString();
     return Sha256.first64Bits(whole.getBytes(StandardCharsets.UTF_8)) | 1;
   }
 

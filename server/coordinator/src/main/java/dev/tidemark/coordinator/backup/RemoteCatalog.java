@@ -176,7 +176,10 @@ public final class RemoteCatalog implements LiveCatalog {
       if (state.spec().name().equals(backup.only())) {
         var call =
             new Call.BackedUp(
-                state.spec().name(), state.spec().id(), DropAfterBackup.lastWriteOf(state), at.hash());
+                state.spec().name(),
+                state.spec().id(),
+                DropAfterBackup.lastWriteOf(state),
+                at.hash());
         patiently(() -> ask(leader(), BACKED_UP, call));
       }
     }

@@ -28,13 +28,14 @@ final class Culprits {
     /**
      * @param counts whether its objects are no longer new if it opens
      */
-    Optional<Failure> open(List<Segment> view, boolean counts) throws IOException;
+    Outcome open(List<Segment> view, boolean counts) throws IOException;
   }
 
-  /** Why a trial did not open, and whether it ends the engine. */
-  record Failure(String why, boolean isFatal) {}
-
-  record Culprit(String object, Failure failure) {}
+  enum Outcome {
+    OPENS,
+    IS_REFUSED,
+    ENDS_THE_ENGINE
+  }
 
   private final Predicate<String> isNew;
 
@@ -49,34 +50,35 @@ final class Culprits {
     fatal.remove(object);
   }
 
-  /** Gives nothing if every trial opens. */
-  Optional<Culprit> in(List<Segment> view, Trial trial) throws IOException {
+  /** The name of the bad object, unless every trial opens. */
+  Optional<String> in(List<Segment> view, Trial trial) throws IOException {
+    Optional<String> known = newIn(view).stream().filter(fatal::contains).findFirst();
+    if (known.isPresent()) {
+      return known;
+    }
     var sound = new ArrayList<Segment>();
     var suspected = new ArrayList<Segment>();
     view.forEach(each -> (newIn(List.of(each)).isEmpty() ? sound : suspected).add(each));
-
-    Optional<Culprit> found = among(suspected, sound, trial);
-    found.filter(it -> it.failure().isFatal()).ifPresent(it -> fatal.add(it.object()));
-    return found;
+    return among(suspected, sound, trial);
   }
 
   /** Adds the segments that open to {@code sound}. */
-  private Optional<Culprit> among(List<Segment> suspected, List<Segment> sound, Trial trial)
+  private Optional<String> among(List<Segment> suspected, List<Segment> sound, Trial trial)
       throws IOException {
     int size = Math.max(1, Math.ceilDiv(suspected.size(), MAX_STEPS));
     for (List<Segment> group : suspected.stream().gather(Gatherers.windowFixed(size)).toList()) {
-      Failure failure = trial.open(joined(sound, group), true).orElse(null);
-      if (failure == null) {
+      Outcome outcome = trial.open(joined(sound, group), true);
+      if (outcome == Outcome.OPENS) {
         sound.addAll(group);
-        continue;
+      } else if (group.size() > 1) {
+        return among(group, sound, trial);
+      } else {
+        String bad = fileOf(group.getFirst(), sound, trial);
+        if (outcome == Outcome.ENDS_THE_ENGINE) {
+          fatal.add(bad);
+        }
+        return Optional.of(bad);
       }
-      Optional<String> known = newIn(group).stream().filter(fatal::contains).findFirst();
-      if (known.isPresent()) {
-        return Optional.of(new Culprit(known.get(), failure));
-      }
-      return group.size() > 1
-          ? among(group, sound, trial)
-          : Optional.of(new Culprit(fileOf(group.getFirst(), sound, trial), failure));
     }
     return Optional.empty();
   }
@@ -92,7 +94,7 @@ final class Culprits {
       List<EngineCall.Index> indexes =
           bad.indexes().stream().filter(it -> !leftOut.contains(it.object())).toList();
       var part = new Segment(bad.object(), bad.shard(), bad.change(), indexes, bad.metadata());
-      if (trial.open(joined(sound, List.of(part)), false).isPresent()) {
+      if (trial.open(joined(sound, List.of(part)), false) != Outcome.OPENS) {
         return files.get(at);
       }
     }

@@ -199,49 +199,62 @@ public final class ProcessEngine implements ServingEngine {
         Thread::startVirtualThread);
   }
 
-  /** A suspect is not opened whole, so that its second crash, if it has one, shows the file. */
   private View.Named openOrBlame(CollectionSpec spec, List<EngineCall.Segment> segments)
       throws IOException {
     Suspects.Query whole = newFilesOf(spec, segments);
-    if (!suspects.knows(whole)) {
-      try {
-        return open(spec, segments, true);
-      } catch (RefusedObjectException refused) {
-        LOG.info("Looking for the bad file in a view of {}: {}", spec.name(), refused.getMessage());
-      }
+    RefusedObjectException refused;
+    try {
+      return openWhole(spec, segments, whole);
+    } catch (RefusedObjectException e) {
+      refused = e;
     }
 
     boolean alone = suspects.knows(whole);
-    Culprits.Culprit culprit =
-        culprits.in(segments, (view, counts) -> trial(spec, view, counts, alone)).orElse(null);
-    StoredObject blamed = culprit == null ? null : given.get(culprit.object());
-    if (culprit != null && culprit.failure().isFatal()) {
-      throw new RefusedObjectException(culprit.failure().why(), blamed);
-    }
+    StoredObject blamed =
+        culprits
+            .in(segments, (view, counts) -> trial(spec, view, counts, alone))
+            .map(given::get)
+            .orElse(null);
+    throw new RefusedObjectException(String.valueOf(refused.getMessage()), blamed);
+  }
+
+  /** One crash may have been another call's, so the open is repeated alone before it counts. */
+  private View.Named openWhole(
+      CollectionSpec spec, List<EngineCall.Segment> segments, Suspects.Query files)
+      throws IOException {
     try {
-      return open(spec, segments, true); // It may have refused only a part by itself.
+      return open(spec, segments, true);
     } catch (RefusedObjectException refused) {
-      throw new RefusedObjectException(String.valueOf(refused.getMessage()), blamed);
+      if (!suspects.knows(files) || suspects.isBanned(files)) {
+        throw refused;
+      }
+      awaitStart();
+      return open(spec, segments, true);
     }
   }
 
-  private Optional<Culprits.Failure> trial(
+  private void awaitStart() throws IOException {
+    await(engine.started().completeOnTimeout(null, RESTART_MS, TimeUnit.MILLISECONDS));
+  }
+
+  private Culprits.Outcome trial(
       CollectionSpec spec, List<EngineCall.Segment> view, boolean counts, boolean alone)
       throws IOException {
     Suspects.Query files = newFilesOf(spec, view);
     if (alone) {
       suspects.suspect(files);
     }
-    await(engine.started().completeOnTimeout(null, RESTART_MS, TimeUnit.MILLISECONDS));
+    awaitStart();
     try {
       close(open(spec, view, counts));
-      return Optional.empty();
+      return Culprits.Outcome.OPENS;
     } catch (IOException e) {
-      boolean isFatal = suspects.isBanned(files);
-      if (!isFatal && !(e instanceof RefusedObjectException)) {
-        throw e;
+      if (suspects.isBanned(files)) {
+        return Culprits.Outcome.ENDS_THE_ENGINE;
+      } else if (e instanceof RefusedObjectException) {
+        return Culprits.Outcome.IS_REFUSED;
       }
-      return Optional.of(new Culprits.Failure(String.valueOf(e.getMessage()), isFatal));
+      throw e;
     }
   }
 

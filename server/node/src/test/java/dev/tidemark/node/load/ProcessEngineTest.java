@@ -173,10 +173,10 @@ class ProcessEngineTest {
     "bad, 5, 4, 0, 0",
     "bad, 5, 2, 1, 0",
     "bad, 5, 3, 2, 0",
-    "fatal, 5, 2, 0, 3",
-    "fatal, 5, 0, 1, 3",
-    "fatal, 5, 3, 2, 2",
-    "fatal, 66, 2, 2, 3"
+    "fatal, 5, 2, 0, 4",
+    "fatal, 5, 0, 1, 4",
+    "fatal, 5, 3, 2, 3",
+    "fatal, 66, 2, 2, 4"
   })
   void anOpenThatFailsIsBlamedOnItsBadFile(String name, int count, int bad, int file, int crashes)
       throws IOException {
@@ -201,7 +201,10 @@ class ProcessEngineTest {
   void aSoundViewIsNotRefusedForACrashWhileItOpened() throws IOException {
     List<Piece> pieces = List.of(piece(0, -1, ""), piece(1, 0, "once"));
     try (ProcessEngine engine = startWith(pieces)) {
-      assertThat(engine.open(SPEC, pieces)).succeedsWithin(PATIENCE);
+      assertThat(engine.open(SPEC, pieces))
+          .succeedsWithin(PATIENCE)
+          .as("the second open")
+          .isEqualTo(new View.Named("shop#2"));
     }
   }
 
