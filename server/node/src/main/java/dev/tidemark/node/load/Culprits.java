@@ -23,9 +23,10 @@ final class Culprits {
   /** More new segments than this are added in groups, and the one that fails is then split. */
   private static final int MAX_STEPS = 64;
 
-  /** Opens a view and closes it again. */
   interface Trial {
     /**
+     * Opens a view and closes it again.
+     *
      * @param counts whether its objects are no longer new if it opens
      */
     Outcome open(List<Segment> view, boolean counts) throws IOException;
