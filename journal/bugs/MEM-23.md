@@ -12,6 +12,8 @@ We had expected this to need a new record. It does not: a stage has no fork to c
 
 The first form of this fix was refused for good in a band of fullness, as a tester found. The rollback had room, but its stage lacked spare memory and was never rewritten. Any lack of room now starts the rewrite, and the call keeps to that unless it lacks room too.
 
+The same tester then saw 2 rollbacks of 25 stay refused. The rows that a rewrite stores for patches hide others, and their bytes were counted net of the dead rows that the same job had dropped. So no second rewrite seemed worth while. A draft that lacks room is now rewritten for as long as its last rewrite has left any such row.
+
 **Cost.** If two of its checkpoint's segments share a shard, a refused rollback has workers write a copy of it, even if that will not fit either. The copy goes a minute after the last call.
 
-**Test.** `SwitchesTest.itNeedsNoneForRowsThatItsCheckpointHadReplaced`, which was expected to fail. The simulator now compares such a stage's versions with the checkpoint's rows.
+**Test.** `SwitchesTest.itNeedsNoneForRowsThatItsCheckpointHadReplaced`, which was expected to fail, and the two cases after it. The simulator now compares such a stage's versions with the checkpoint's rows.

@@ -446,6 +446,37 @@ class SwitchesTest {
     assertThat(rollbacksInTwoMinutes()).isEqualTo(1);
   }
 
+  /** The rows that a rewrite stores for patches hide others, which only a second one frees. */
+  @ParameterizedTest
+  @ValueSource(ints = {400, 420, 440})
+  void norIfItsFirstRewriteLeavesSome(int otherMb) {
+    sim.call(new Call.Create(Client.spec("other", 4, 2), 0));
+    Runnable writeAll = () -> IntStream.range(0, 5).forEach(n -> put(SHOP, 50 * n, 50 * n + 50));
+    writeAll.run();
+    sim.convergence.require();
+    write(
+        SHOP,
+        sim.client.rows(IntStream.range(0, 112), MB, false).stream()
+            .map(
+                row ->
+                    row.id() < 56
+                        ? row
+                        : Row.written(row.id(), row.count(), Row.Kind.PATCH, row.write(), 0))
+            .toList());
+    put(SHOP, 0, 56);
+    sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "good", true)));
+    sim.convergence.require();
+    writeAll.run();
+    IntStream.range(0, otherMb / 10)
+        .forEach(
+            n ->
+                new PatientWriter(sim)
+                    .save("other", () -> IntStream.range(10 * n, 10 * n + 10), MB));
+    sim.convergence.require();
+
+    assertThat(rollbacksInTwoMinutes()).isEqualTo(1);
+  }
+
   /** The rows take two fifths of a node. */
   private long rollbacksToRowsThatWereWrittenTwice(boolean compacted) {
     Runnable writeAll = () -> IntStream.range(0, 8).forEach(n -> put(SHOP, 50 * n, 50 * n + 50));

@@ -248,7 +248,9 @@ public final class Unloaded {
         Objects.requireNonNullElse(state.counters().unseen(), Unseen.NONE)
             .plus(new Unseen(0, evictedPatchBytes));
     Shortage lack = lack();
-    if (lack != null && unseen.bytes() >= Math.max(1, lack.bytes())) {
+    // What a rewrite has left may hide more than its bytes show ({@code SwitchesTest}).
+    boolean leftOver = unseen.rows() > 0 && state.counters().seal() <= state.counters().orderedAt();
+    if (lack != null && (leftOver || unseen.bytes() >= Math.max(1, lack.bytes()))) {
       return true;
     }
     Unseen all = Unseen.of(state.current().pieces());
