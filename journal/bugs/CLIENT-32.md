@@ -6,7 +6,7 @@
 
 **Cause.** A write's time started anew whenever the client saved anything in that collection, so it sat out one timeout for each write ahead of it.
 
-**Fix.** Its time starts anew only at the save of a write that it waits for, directly or through another. Each write hands that time on as it ends, so the wait needs no timer. Counting only saves of its own rows was weighed, but would fail a write behind a batch that is itself in a queue that moves.
+**Fix.** Its time starts anew only at the save of a write that it waits for, directly or through another. Each write hands that time on as it ends. Counting only saves of its own rows was weighed, but would fail a write behind a batch that is itself in a queue that moves.
 
 **Cost.** None. A write behind a queue that is being saved still takes as long as that queue does.
 

@@ -6,8 +6,10 @@
 
 **Cause.** A null and a missing key are read alike. The schema allows no null there, but only a filter with no other condition was refused.
 
-**Fix.** A delete by filter refuses a null condition. A search still takes it for an open end, since a range facet gives its own open ends as null.
+**Fix.** A delete by filter refuses a null condition, and the TypeScript client one that is `undefined`, which JSON would leave out. A search still takes it for an open end, since a range facet gives its own open ends as null.
 
 **Cost.** A program that writes every unset key as null must leave them out of a delete.
 
 **Test.** `RequestsTest.aNullConditionDoesNotWidenADelete`, whose first three cases failed without the fix.
+
+**Still open** for a line's `_if`, where a null condition is still left out, so that the named row changes under a weaker condition than was meant. No fix was built. The parser that would refuse it also reads saved lines, and the Kafka feeder would skip records that it saves today.

@@ -6,8 +6,8 @@
 
 **Cause.** The label alone decided, although a file can have both a product and a line of totals with that id.
 
-**Fix.** A named line that has an id is left out only if it holds a sum or the means of the rows above it. Otherwise the import stops. If a product passes for a sum by chance, the real total below it no longer adds up, and stops the import too. A refusal recommends `--total` only for a line that it would leave out.
+**Fix.** A named line that has an id is left out only if it holds a sum or the means of the rows above it. Otherwise the import stops. [IMPORT-14](IMPORT-14.md) has the rule for a product that is a sum by chance. A refusal recommends `--total` only for a line that it would leave out.
 
 **Cost.** A total that does not add up, or that stands above its rows, must be taken out of the file.
 
-**Test.** `TotalLinesTest.aRowWhoseIdIsTheNamedLabelStopsTheImport`. All its eight cases failed without the fix.
+**Test.** `TotalLinesTest.aRowWhoseIdIsTheNamedLabelStopsTheImport`. Its cases failed without the fix.

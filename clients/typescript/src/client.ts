@@ -136,6 +136,7 @@ export class Tidemark {
     filter: Schemas["Filter"][],
     idempotencyKey?: string,
   ): Promise<number> {
+    requireSet(filter);
     return (await this.#save(collection, "delete", ANY_ROW, json({ filter }), idempotencyKey))
       .change;
   }
@@ -449,4 +450,15 @@ function json(value: unknown): string {
 
 function badRequest(message: string): TidemarkError {
   return new TidemarkError("bad_request", message, false);
+}
+
+/** JSON leaves out a condition that is `undefined`, and a delete would then take more rows. */
+function requireSet(filter: object): void {
+  for (const [key, value] of Object.entries(filter)) {
+    if (value === undefined && /^(eq|in|gte?|lte?|exists)$/.test(key)) {
+      const why = "Leave it out if the delete is to go without that condition";
+      throw new TidemarkError("bad_request", `filter: ${key} is undefined. ${why}`, false);
+    }
+    if (typeof value === "object" && value !== null) requireSet(value);
+  }
 }

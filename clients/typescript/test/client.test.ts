@@ -324,3 +324,11 @@ for (const [name, change] of Object.entries(laterChanges)) {
     assert.deepEqual([...saved], ["other", "old", "new"]);
   });
 }
+
+test("an unset bound does not widen a delete", async (t) => {
+  const node = await scripted(t, reply(200, { change: 1 }));
+  const client = new Tidemark({ urls: [node.url] });
+  const unset = { field: "price", gte: 1, lt: undefined } as never;
+
+  await assert.rejects(client.deleteWhere("a", [{ not: unset }]), /lt is undefined/);
+});

@@ -192,4 +192,21 @@ class KeywordQueryTest extends ShelfTest {
     assertThatThrownBy(() -> shelf.search(shelf.slice(), OAK))
         .hasMessageContaining("make it a text field");
   }
+
+  @Test
+  void soIsACopyWhoseOneShardIsPastIt() {
+    List<String> lines =
+        IntStream.iterate(0, id -> id + 1)
+            .filter(id -> ShardHash.shard(Integer.toString(id).getBytes(UTF_8), 4) == 1)
+            .limit(Limits.MAX_SEARCHED_KEYWORD_BYTES / 4_000 * 11 / 10)
+            .mapToObj(id -> "{'id':'%d','brand':'oak %1$d%%s'}".formatted(id))
+            .toList();
+    seal(shelf, lines.subList(0, 4_000), " elm".repeat(999));
+    seal(shelf, lines.subList(4_000, lines.size()), " elm".repeat(999));
+    ShardSet held = ShardSet.of(1);
+    Query query = Query.compile(shelf.spec(), OAK);
+
+    assertThatThrownBy(() -> shelf.slice(held, null).search(query, held, Shelf.noDeadline()))
+        .hasMessageContaining("make it a text field");
+  }
 }

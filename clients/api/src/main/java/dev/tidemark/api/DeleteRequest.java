@@ -28,10 +28,11 @@ public record DeleteRequest(List<Filter> filter) {
     DeleteRequest request = Json.read(body, DeleteRequest.class);
     try (JsonParser in = Json.MAPPER.createParser(body)) {
       for (JsonToken token; (token = in.nextToken()) != null; ) {
-        if (token == JsonToken.VALUE_NULL && CONDITIONS.contains(in.currentName())) {
+        String key = in.currentName();
+        if (token == JsonToken.VALUE_NULL && key != null && CONDITIONS.contains(key)) {
           throw Checks.bad(
               "filter: %s is null. Leave it out if the delete is to go without that condition"
-                  .formatted(in.currentName()));
+                  .formatted(key));
         }
       }
     }

@@ -44,6 +44,14 @@ class RequestsTest {
   }
 
   @Test
+  void aNullInAListIsRefusedAsAnyOtherValueOfTheWrongType() {
+    byte[] body = bytes("{\"filter\":[{\"field\":\"brand\",\"eq\":[null]}]}");
+
+    assertThatThrownBy(() -> DeleteRequest.read(body).filter().getFirst().check(Shop.SPEC))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+  }
+
+  @Test
   void aRangeOfTheJavaClientMayStillBeOpen() {
     var delete = new DeleteRequest(List.of(Filter.between("brand", "a", null)));
 

@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ final class WriteOrder {
 
   private final Duration timeout;
   private final long originNanos = System.nanoTime();
+  private volatile long lastSave;
 
   WriteOrder(Duration timeout) {
     this.timeout = timeout;
@@ -63,7 +66,9 @@ final class WriteOrder {
     return () -> {
       try {
         long change = write.applyAsLong(await(earlier, began));
-        own.complete(now());
+        long savedAt = now();
+        lastSave = savedAt;
+        own.complete(savedAt);
         return change;
       } finally {
         own.complete(0L);
@@ -97,19 +102,22 @@ final class WriteOrder {
 
   /**
    * Gives the call's deadline, once its turn has come. Its time starts anew at each save of a write
-   * that it waits for, so a long queue for one row costs time and no error. The wait needs no
-   * timer: by the same rule, none of those writes has a later deadline than this call.
+   * that it waits for, so a long queue for one row costs time and no error. Which saves those were
+   * is known only once they have all ended, so until then any save keeps it waiting.
    */
   private long await(CompletableFuture<Long> earlier, long began) {
-    long deadline;
-    try {
-      deadline = Math.max(began, earlier.get()) + timeout.toNanos();
-    } catch (ExecutionException e) {
-      throw new IllegalStateException(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
+    long limit = timeout.toNanos();
+    for (long left; !earlier.isDone() && (left = Math.max(began, lastSave) + limit - now()) > 0; ) {
+      try {
+        var _ = earlier.get(left, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException | ExecutionException _) {
+        // There may have been a save meanwhile.
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
+      }
     }
+    long deadline = earlier.isDone() ? Math.max(began, earlier.join()) + limit : 0;
     if (deadline <= now()) {
       throw new TidemarkException(
           ErrorCode.TIMEOUT,

@@ -97,6 +97,14 @@ class WriteOrderTest {
 
   @Test
   void aCallWhoseTurnNeverComesTimesOutUnsent() {
+    var order = new WriteOrder(Duration.ofMillis(1));
+    var _ = order.enqueue(WriteOrder.idsIn("[unreadable".getBytes(UTF_8)), _ -> 1);
+
+    assertThatThrownBy(() -> order.awaitTurn(() -> Set.of("x"))).hasMessageContaining("not sent");
+  }
+
+  @Test
+  void soDoesOneWhoseTurnComesTooLate() {
     var order = new WriteOrder(Duration.ofNanos(1));
     Supplier<Long> first =
         order.enqueue(WriteOrder.idsIn("[unreadable".getBytes(UTF_8)), _ -> refused());

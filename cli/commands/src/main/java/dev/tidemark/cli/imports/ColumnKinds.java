@@ -9,6 +9,9 @@ import java.util.function.Predicate;
  * digits, or below it the numbers are in another column ({@code MisreadsTest}).
  */
 final class ColumnKinds {
+  private static final int TELLING_ROWS = 3;
+
+  private final int idAt;
   private final Predicate<String> hasValue;
   private final Predicate<String> namesAColumn;
   private final BitSet hadNumbers = new BitSet();
@@ -48,7 +51,8 @@ final class ColumnKinds {
     }
   }
 
-  ColumnKinds(int columns, Predicate<String> hasValue, Predicate<String> namesAColumn) {
+  ColumnKinds(int columns, int idAt, Predicate<String> hasValue, Predicate<String> namesAColumn) {
+    this.idAt = idAt;
     this.hasValue = hasValue;
     this.namesAColumn = namesAColumn;
     this.wordsAhead = new long[columns];
@@ -82,16 +86,20 @@ final class ColumnKinds {
   }
 
   /**
-   * A row may have a word for its size, or an id without a digit. So it takes two such columns, or
-   * one and a column's name. A header has no name twice, as a row has "none".
+   * A row may have a word for its size, or an id and a title without a digit. So it takes a
+   * column's name, or two such columns of which one is a field of numbers in several rows. A header
+   * has no name twice, as a row has "none".
    */
   private boolean hasWordsForDigits(List<String> cells, BitSet words) {
     var always = (BitSet) hadDigits.clone();
     always.andNot(lackedDigits);
+    boolean overNumbers =
+        always.stream()
+            .anyMatch(at -> at != idAt && !hadWords.get(at) && -wordsAhead[at] >= TELLING_ROWS);
     return !always.isEmpty()
         && always.stream().allMatch(words::get)
         && words.stream().mapToObj(cells::get).distinct().count() == words.cardinality()
-        && (always.cardinality() > 1 || cells.stream().anyMatch(namesAColumn));
+        && ((always.cardinality() > 1 && overNumbers) || cells.stream().anyMatch(namesAColumn));
   }
 
   private void note(BitSet words, BitSet numbers, BitSet digits) {

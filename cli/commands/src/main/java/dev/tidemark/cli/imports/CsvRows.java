@@ -57,7 +57,10 @@ final class CsvRows implements RowReader {
     this.totals = new TotalLines(names, idAt(names, options), options);
     this.kinds =
         new ColumnKinds(
-            names.size(), cell -> options.cell(cell, false) != null, headerNames::isOwn);
+            names.size(),
+            idAt(names, options),
+            cell -> options.cell(cell, false) != null,
+            headerNames::isOwn);
     char separator = header.separator();
     this.records =
         separator == '\t' || separator == '|'

@@ -64,6 +64,9 @@ final class TotalLines {
   /** The refusal of a line that may be a total, should no row with numbers follow it. */
   private @Nullable ImportException unlessRowsFollow;
 
+  /** The refusal of a line that was left out, should a row follow it. */
+  private @Nullable ImportException ifRowsFollow;
+
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
     this.columns = columns;
@@ -84,16 +87,19 @@ final class TotalLines {
     String label = labelAt < 0 ? id : cells.get(labelAt).strip();
     Verdict verdict = judge(cells, labelAt);
     int namedAt = namedAt(cells);
-    if (namedAt >= 0 && !canBeLeftOut(cells, namedAt)) {
-      throw doesNotAddUp(line, "--no-totals in place of --total");
+    if (namedAt >= 0) {
+      checkNamed(line, cells, namedAt);
     }
     if (verdict == Verdict.TOTAL || namedAt >= 0) {
       sums.markSubtotal();
       return true;
     }
+    if (ifRowsFollow != null && !isFootnote(cells)) {
+      throw ifRowsFollow;
+    }
     if (verdict != Verdict.ROW && !options.noTotals) {
       unlessRowsFollow =
-          canBeLeftOut(cells, labelAt) ? refusal(line, label) : doesNotAddUp(line, "--no-totals");
+          canBeLeftOut(cells, labelAt) ? refusal(line, label) : couldBeARow(line, "--no-totals");
       if (verdict == Verdict.UNCLEAR) {
         throw unlessRowsFollow;
       }
@@ -124,10 +130,25 @@ final class TotalLines {
     }
   }
 
-  /** The first cell that has a label of {@code --total}, or -1. */
+  /** Near the top of a table small sums come about by chance, so a line like a row must be last. */
+  private void checkNamed(long line, List<String> cells, int namedAt) {
+    ImportException refusal = couldBeARow(line, "--no-totals in place of --total");
+    if (!canBeLeftOut(cells, namedAt)) {
+      throw refusal;
+    }
+    if (!isEmpty(cells, idAt) && (namedAt != idAt || signsOf(cells, namedAt).hasWords())) {
+      ifRowsFollow = refusal;
+    }
+  }
+
+  /**
+   * The first cell that has a label of {@code --total}, or -1. In a line that has an id of its own
+   * and does not add up, that is a value such as a brand.
+   */
   private int namedAt(List<String> cells) {
     for (int at = 0; at < cells.size() && !options.totals.isEmpty(); at++) {
-      if (options.totals.contains(cells.get(at).strip())) {
+      if (options.totals.contains(cells.get(at).strip())
+          && (!hasOwnId(cells, at) || signsOf(cells, at).addUp())) {
         return at;
       }
     }
@@ -135,7 +156,18 @@ final class TotalLines {
   }
 
   private boolean canBeLeftOut(List<String> cells, int labelAt) {
-    return isEmpty(cells, idAt) || (!saysHowItApplies(cells) && signsOf(cells, labelAt).addUp());
+    return isEmpty(cells, idAt)
+        || (!hasOwnId(cells, labelAt)
+            && !saysHowItApplies(cells)
+            && signsOf(cells, labelAt).addUp());
+  }
+
+  private boolean hasOwnId(List<String> cells, int labelAt) {
+    return labelAt >= 0 && labelAt != idAt && !isEmpty(cells, idAt) && !countsRows(cells);
+  }
+
+  private boolean countsRows(List<String> cells) {
+    return idAt < cells.size() && cells.get(idAt).strip().equals(Long.toString(sums.rows()));
   }
 
   private static boolean isFootnote(List<String> cells) {
@@ -241,10 +273,10 @@ final class TotalLines {
             .formatted(Checks.quote(label)));
   }
 
-  private static ImportException doesNotAddUp(long line, String flag) {
+  private static ImportException couldBeARow(long line, String flag) {
     return new ImportException(
         line,
-        "this has the label of a line of totals, but does not add up, so it could be a row. Take any totals out of the input, and pass "
+        "this has the label of a line of totals, but could be a row. Take any totals out of the input, and pass "
             + flag);
   }
 
@@ -279,8 +311,7 @@ final class TotalLines {
   }
 
   private boolean countsAndSums(List<String> cells, int labelAt) {
-    return idAt < cells.size()
-        && cells.get(idAt).strip().equals(Long.toString(sums.rows()))
+    return countsRows(cells)
         && hasWords(cells.get(labelAt))
         && signsOf(cells, labelAt).sumDigits() >= TELLING_DIGITS;
   }

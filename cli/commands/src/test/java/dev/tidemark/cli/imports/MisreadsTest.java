@@ -445,16 +445,29 @@ class MisreadsTest extends FilesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,title,brand,size/A-1,Oak,Elm,4/nummer,marke,titel,weite/B-1,Elm,Ash,5",
+        "id,title,brand,size/A-1,Oak,Elm,4/A-2,Fir,Elm,4/A-3,Yew,Elm,6/nummer,marke,titel,weite/B-1,Elm,Ash,5",
         "id,title,brand/A-1,Oak,Elm/article,maker,title/B-1,Elm,Ash",
-        "id,size,code/oak,42,1/tuote,koodi,koko/ash,2,38",
+        "id,size,code/oak,42,1/fir,40,3/yew,41,4/tuote,koodi,koko/ash,2,38",
         "id,title,size/oak,Oak,4/article,title,cost/ash,Ash,5"
       })
   void orByBeingWordsWhereTheRowsHaveNumbers(String table) throws IOException {
     String file = table.replace('/', '\n');
+    int rows = (int) file.lines().count() - 1;
 
-    assertThatThrownBy(() -> read(file)).hasMessageContainingAll("line 3", "another file");
-    assertThat(read(file, "--format=CSV")).hasSize(3);
+    assertThatThrownBy(() -> read(file)).hasMessageContainingAll("line " + rows, "another file");
+    assertThat(read(file, "--format=CSV")).hasSize(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,kind/playstation-5,PlayStation 5,Consoles/nintendo-switch,Nintendo Switch,Consoles",
+        "id,title/a4,A4 paper/a5,A5 paper/a3,A3 paper/stapler,Stapler",
+        "id,title,size/A-1,Boot,42/hat,Hat,S",
+        "id,title/1,iPhone 15/2,Pixel 9/3,Galaxy S24/giftcard,Gift card"
+      })
+  void digitsInIdsAndTitlesAreNoSignOfAHeader(String table) throws IOException {
+    assertThat(read(table.replace('/', '\n'))).hasSize(table.split("/", -1).length - 1);
   }
 
   @Test

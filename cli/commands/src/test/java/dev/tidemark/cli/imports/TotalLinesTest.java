@@ -123,13 +123,15 @@ class TotalLinesTest extends FilesTest {
         "id,title,stock/a,Oak,4/b,Ash,5/Total,,7",
         "id,stock/a,4/Total,7/b,5/Total,16",
         "id,stock,_delete/a,4,/b,5,/Total,9,true",
-        "brand,id,stock/Shell,a,4/Total,b,5/Total,2,9",
+        "id,brand,pack/A-1,Shell,1/A-2,Elf,1/A-3,Total,2/A-4,Elf,9000/Total,,9004",
+        "id,brand,pack/0,Shell,1/1,Elf,1/2,Total,2/3,Elf,9000/Total,,9004",
+        "id,title,pack/a,Oak,1/b,Ash,1/Total,Cereal,2/c,Elm,9000/Total,,9004",
         "id,title/a,Oak/Total,Cereal"
       })
   void aRowWhoseIdIsTheNamedLabelStopsTheImport(String table) {
     for (String mode : MODES) {
       assertThatThrownBy(() -> ids(table, mode, "--total=Total"))
-          .hasMessageContainingAll("does not add up", "--no-totals");
+          .hasMessageContainingAll("could be a row", "--no-totals");
     }
   }
 
@@ -162,6 +164,12 @@ class TotalLinesTest extends FilesTest {
 
     assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 5", "--total", label);
     assertThat(ids(table, "--total=" + label)).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aLabelLeavesOutNoRowThatHasItAsAValue() throws IOException {
+    assertThat(ids("brand,id,stock/Shell,a,4/Total,b,5/Total,2,9", "--total=Total"))
+        .containsExactly("a", "b");
   }
 
   @Test
