@@ -15,11 +15,13 @@
 | Tell all nodes the suspects, and try them only where they were open. | A plain `kill -9` of one engine would then stop the popular queries everywhere, until it had loaded again. |
 | Make the refusal final. | An unlucky query would be lost to its caller, where another copy can answer it. |
 
-A node also tells the collection's other nodes which calls its engine had when it ended by itself (`CrashNews`). They run those alone at once, and one that then crashes a second node's engine is refused by all. An end by a signal, or at the node's own hand, is not passed on, and neither is a verdict that rests on one node.
+A node also tells the collection's other nodes which calls its engine had when it ended by itself (`CrashNews`). They run those alone at once, and one that then crashes a second node's engine is refused by all. An end by a signal is not passed on, and neither is a verdict that rests on one node.
+
+A kill for hanging or for memory was not passed on at first, so such a query ended each copy's engine twice. Now it is, for queries. A stall of one machine then only makes its open queries run alone once elsewhere. `ProcessEngineTest.aQueryThatHangsTwoNodesEnginesIsRefusedByAThird` failed without that.
 
 Each node says which engines it runs, and placement passes over those that lack a collection's.
 
-**Still open.** The query ends two engines before it is refused, and each copy's twice if it hangs them or has them killed for memory. After one end it looks exactly like a search that was open at another call's crash, and the manual promises that one another copy. So the second end cannot be prevented while that promise stands. To refuse at once a query that was the only open call was weighed: a crash of the engine's own background work would then ban a popular query, and with one copy nothing else could answer it.
+**Still open.** The query ends two engines before it is refused. One that hangs them can reach every copy once before the first is killed, since its caller times out sooner, and then ends one more. After one end it looks exactly like a search that was open at another call's crash, and the manual promises that one another copy. So the second end cannot be prevented while that promise stands. To refuse at once a query that was the only open call was weighed: a crash of the engine's own background work would then ban a popular query, and with one copy nothing else could answer it.
 
 A second model built that last option, and ran it on real nodes: a query that was the only open call at a crash went to no other copy. The poisoned query then ended one engine. But a sound query, whose engine was made to crash once for another reason, was refused while a healthy copy stood by. The node sees the same events in both cases, so it was taken out again. To repeat the query on the same node only, after its engine has restarted, would spare the other copy. A sound query would then wait for the whole reload, and usually time out. That was not built.
 

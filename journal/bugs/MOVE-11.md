@@ -17,6 +17,6 @@ So that this refusal does not come with the collection gone, `backup --drop` dro
 
 **Cost.** Around an upgrade, a dropped name goes to another cell only after ten minutes. A fence that reaches a cell below the level lasts its 20 minutes anew.
 
-**What it leaves.** A cell whose coordinators still run the release before reports no such names, so a name that leaves it loses what that release lost.
+**What it leaves.** The trial restore's warning comes from the first cell, so it is missing if the collection's own cell was finalized later. `backup --drop` still refuses. A model that tested this also saw that finalizing expires a later cell's tokens, which name their cell only from then on. That is safe, and was left. A cell whose coordinators still run the release before reports no such names, so a name that leaves it loses what that release lost.
 
 **Test.** In `MovedNameTest`, `aNameStaysUntilItsGuardsFromBeforeTheUpgradeHaveExpired` and the two after it, which failed without the fix, and `LastBackupTest`.

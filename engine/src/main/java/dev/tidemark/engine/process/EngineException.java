@@ -21,8 +21,10 @@ public final class EngineException extends RuntimeException {
 
   /** How the process ended, for a call that it had then. */
   enum End {
-    /** By its node, or by somebody's signal. */
+    /** By somebody's signal, or by its node for a cause that is none of its calls. */
     KILLED,
+    /** By its node, since it hung or outgrew its memory. */
+    OVERRAN,
     CRASHED
   }
 
@@ -47,6 +49,11 @@ public final class EngineException extends RuntimeException {
   /** The same, if the process ended by itself. */
   public static boolean wasOpenAtACrash(Throwable failure) {
     return causeOf(failure) instanceof EngineException e && e.whileOpen == End.CRASHED;
+  }
+
+  /** The same, if its node ended it for hanging or for its memory. */
+  public static boolean wasOpenAtAnOverrun(Throwable failure) {
+    return causeOf(failure) instanceof EngineException e && e.whileOpen == End.OVERRAN;
   }
 
   /** The kind of a call's failure, as a future gives it. */

@@ -94,6 +94,7 @@ public final class EngineProcess implements AutoCloseable {
   private final Set<ProcessHandle> children = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable String endedFor;
+  private volatile boolean overran;
 
   /** When a load was last answered. Only the thread that reads replies uses it. */
   private long lastLoadNanos = System.nanoTime();
@@ -182,6 +183,12 @@ public final class EngineProcess implements AutoCloseable {
   /** Ends its input, which asks it to exit. */
   public void hangUp() throws IOException {
     process.getOutputStream().close();
+  }
+
+  /** Kills it for what one of its calls may have done. */
+  void killForOverrun(String why) {
+    overran = true;
+    kill(why);
   }
 
   public void kill(String why) {
@@ -309,7 +316,8 @@ public final class EngineProcess implements AutoCloseable {
     String why = Objects.requireNonNullElse(killedFor.get(), "exited with status " + status);
     endedFor = why;
     boolean killed = killedFor.get() != null || STOPPED_BY_A_SIGNAL.contains(status);
-    failAll(why, killed ? EngineException.End.KILLED : EngineException.End.CRASHED);
+    EngineException.End end = killed ? EngineException.End.KILLED : EngineException.End.CRASHED;
+    failAll(why, overran ? EngineException.End.OVERRAN : end);
     ended.complete(why);
   }
 

@@ -338,15 +338,14 @@ public final class SupervisedEngine implements AutoCloseable {
     if (watched.process.ended().isDone()) {
       restart(watched.process.ended().join());
     } else if (hung != null) {
-      watched.process.kill("did not answer a call of " + hung);
+      watched.process.killForOverrun("did not answer a call of " + hung);
     } else {
       String slow = overdue(watched.process, settings.patience().dividedBy(4));
       slowAt = slow == null ? null : "is slow to answer a call of " + slow;
       long resident = watched.process.residentBytes();
       long charged = peakCharge(watched);
       if (resident > charged + settings.allowanceBytes()) {
-        watched.process.kill(
-            "took %d MiB, over its objects' charges of %d MiB and its allowance of %d MiB"
+        watched.process.killForOverrun("took %d MiB, over its objects' charges of %d MiB and its allowance of %d MiB"
                 .formatted(resident >> 20, charged >> 20, settings.allowanceBytes() >> 20));
       }
     }

@@ -8,7 +8,7 @@ import dev.tidemark.wire.Topic;
 import dev.tidemark.wire.Wire;
 
 /**
- * Tells a collection's other nodes which queries an engine had when it crashed. Each node used to
+ * Tells a collection's other nodes which queries an engine had when it crashed, hung or outgrew its memory. Each node used to
  * find out for itself, so one query ended every copy's engine twice ({@code OwnEngineTest}). News
  * that is lost or late costs no more than that.
  */

@@ -133,7 +133,7 @@ public final class ProcessEngine implements ServingEngine {
     Beside beside = alone ? Beside.NOTHING : Beside.ANYTHING;
     await(
         turns.file(
-            alone, () -> refusable(noted(spec, files, beside, call.get())).thenApply(_ -> files)));
+            alone, () -> refusable(noted(spec, files, beside, call.get(), false)).thenApply(_ -> files)));
   }
 
   private boolean areSuspect(Suspects.Query files) throws RefusedObjectException {
@@ -367,7 +367,7 @@ public final class ProcessEngine implements ServingEngine {
   private CompletableFuture<RawJson> judged(
       CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<RawJson> call) {
     return named(
-        noted(spec, query, beside, call.thenApply(ProcessEngine::paced)), ErrorCode.BAD_REQUEST);
+        noted(spec, query, beside, call.thenApply(ProcessEngine::paced), true), ErrorCode.BAD_REQUEST);
   }
 
   /**
@@ -380,15 +380,16 @@ public final class ProcessEngine implements ServingEngine {
     return result;
   }
 
+  /** A file that hangs the engine may only be on a slow disk, so other nodes are not told of it. */
   private <T> CompletableFuture<T> noted(
-      CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<T> call) {
+      CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<T> call, boolean isQuery) {
     return call.whenComplete(
         (_, failure) -> {
           if (failure == null || EngineException.kindOf(failure) != EngineException.Kind.ENDED) {
             suspects.answered(query);
           } else if (EngineException.wasOpenAtTheEnd(failure)) {
             long banMs = suspects.wasOpenAtTheEnd(query, beside);
-            if (EngineException.wasOpenAtACrash(failure)) {
+            if (EngineException.wasOpenAtACrash(failure) || (isQuery && EngineException.wasOpenAtAnOverrun(failure))) {
               crashed.accept(spec, new CrashNews.Crash(name, query, banMs));
             }
           }

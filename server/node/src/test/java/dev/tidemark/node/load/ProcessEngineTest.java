@@ -127,6 +127,21 @@ class ProcessEngineTest {
   }
 
   @Test
+  void aQueryThatHangsTwoNodesEnginesIsRefusedByAThird() throws Exception {
+    Duration brief = Duration.ofMillis(200);
+    try (ProcessEngine first = start(brief);
+        ProcessEngine second = start(brief);
+        ProcessEngine third = start(brief)) {
+      first.onCrash((_, news) -> List.of(second, third).forEach(it -> it.heard(news)));
+      second.onCrash((_, news) -> List.of(first, third).forEach(it -> it.heard(news)));
+
+      assertFails(ask(first, "slow", PATIENCE.toMillis()), "did not answer");
+      assertFails(ask(second, "slow", PATIENCE.toMillis()), "did not answer");
+      assertFails(ask(third, "slow", PATIENCE.toMillis()), "has ended the engine");
+    }
+  }
+
+  @Test
   void thePartialsOfUnansweredMergesAreBounded() throws Exception {
     String waits = "while ! [ -e \"$0/go\" ]; do sleep 0.05; done";
     List<String> command = List.of("/bin/sh", "-c", waits, dir.toString());
@@ -258,8 +273,12 @@ class ProcessEngineTest {
   }
 
   private ProcessEngine start() throws IOException {
+    return start(PATIENCE);
+  }
+
+  private ProcessEngine start(Duration patience) throws IOException {
     List<String> command = List.of("/bin/sh", "-c", ENGINE, dir.toString());
-    return new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE));
+    return new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, patience));
   }
 
   private static void awaitRestart(ProcessEngine engine) {
