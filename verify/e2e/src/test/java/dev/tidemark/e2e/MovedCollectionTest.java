@@ -1,4 +1,5 @@
 package dev.tidemark.e2e;
+import dev.tidemark.known.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -153,6 +154,31 @@ class MovedCollectionTest {
     assertThat(send("POST", "plain/search", "{}").ok().get("total").asInt())
         .as("the moved rows")
         .isOne();
+  }
+
+  @Test
+  @KnownBug(id = "MOVE-7", fails = "the drop")
+  void norDoesAMoveByABackupOfTheWholeCell() {
+    create("whole", "cell2").ok();
+    new Cli(
+            List.of(
+                "--coordinators=" + cluster.process("cell2-c1").address(),
+                "--store=" + cluster.dir().resolve("store/cell2")))
+        .ok("backup", dir);
+    write("whole", "late", ROW).ok();
+
+    assertThat(send("DELETE", "whole", "").status()).as("the drop").isEqualTo(409);
+  }
+
+  @Test
+  void aPlainDropAfterABackupLosesNoDraft() {
+    create("drafted", "first").ok();
+    send("PUT", "drafted/drafts/next", "{\"from\": \"empty\"}").ok();
+    cli("c1", "store", "drafted").ok("backup", dir);
+
+    assertThat(send("DELETE", "drafted", "").body()).contains("has drafts");
+    send("DELETE", "drafted/drafts/next", "").ok();
+    send("DELETE", "drafted", "").ok();
   }
 
   @Test

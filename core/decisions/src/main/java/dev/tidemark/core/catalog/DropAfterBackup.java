@@ -37,12 +37,13 @@ public final class DropAfterBackup {
   /** A cluster that has no cells moves nothing, so its drops are never refused. */
   public static void requireNothingLost(Catalog catalog, CollectionState state) {
     Mark backedUp = state.backedUp();
+    boolean hasDrafts = !catalog.draftsOf(state.spec().name()).isEmpty(); // No restore takes those.
     if (backedUp != null
-        && backedUp.lastWrite() != lastWriteOf(state)
+        && (backedUp.lastWrite() != lastWriteOf(state) || hasDrafts)
         && catalog.directory().cells().isPresent()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
-          ("%1$s has changed since a backup of it alone, so a move to another cell would lose"
+          ("%1$s has drafts or has changed since a backup of it alone, so a move to another cell would lose"
                   + " writes. If you are moving it, run that backup again with --drop. If it is"
                   + " spoiled or unwanted, leave the backup as it is and run `tidemark drop %1$s"
                   + " --discard-changes`, or send {\"discard_changes\": true}")
