@@ -56,7 +56,8 @@ abstract class BackupCommands implements Callable<Integer> {
       } else {
         report(
             new LastBackup(catalog, Checks.collectionName(collection))
-                .takeAndDrop(() -> transfer(catalog, objects, backup, super::copied)));
+                .takeAndDrop(
+                    catalog.image(), () -> transfer(catalog, objects, backup, super::copied)));
       }
     }
 

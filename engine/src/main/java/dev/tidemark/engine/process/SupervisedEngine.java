@@ -345,7 +345,8 @@ public final class SupervisedEngine implements AutoCloseable {
       long resident = watched.process.residentBytes();
       long charged = peakCharge(watched);
       if (resident > charged + settings.allowanceBytes()) {
-        watched.process.killForOverrun("took %d MiB, over its objects' charges of %d MiB and its allowance of %d MiB"
+        watched.process.killForOverrun(
+            "took %d MiB, over its objects' charges of %d MiB and its allowance of %d MiB"
                 .formatted(resident >> 20, charged >> 20, settings.allowanceBytes() >> 20));
       }
     }

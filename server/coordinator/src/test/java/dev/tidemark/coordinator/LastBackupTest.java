@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.model.FeatureLevels;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,11 +27,20 @@ class LastBackupTest {
       assertRefused();
       catalog.replay(new CatalogRecord.EpochStarted());
     }
-    LastBackup.requireMovable(catalog.image());
+    assertThatThrownBy(this::takeAndDrop).hasMessage("the backup has begun");
+  }
+
+  private void takeAndDrop() throws IOException {
+    new LastBackup(null, "shop")
+        .takeAndDrop(
+            catalog.image(),
+            () -> {
+              throw new IOException("the backup has begun");
+            });
   }
 
   private void assertRefused() {
-    assertThatThrownBy(() -> LastBackup.requireMovable(catalog.image()))
+    assertThatThrownBy(this::takeAndDrop)
         .hasMessageContainingAll("nothing was dropped", "upgrade finalize");
   }
 }

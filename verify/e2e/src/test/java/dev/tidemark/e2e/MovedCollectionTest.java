@@ -1,5 +1,4 @@
 package dev.tidemark.e2e;
-import dev.tidemark.known.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
@@ -125,7 +125,8 @@ class MovedCollectionTest {
             return backup;
           };
 
-      assertThatThrownBy(() -> new LastBackup(catalog, "busy").takeAndDrop(overtaken))
+      assertThatThrownBy(
+              () -> new LastBackup(catalog, "busy").takeAndDrop(catalog.image(), overtaken))
           .hasMessageContaining("was not dropped");
     }
 

@@ -23,8 +23,9 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
     Manifest backUp() throws IOException;
   }
 
-  public Manifest takeAndDrop(Round round) throws IOException {
-    requireMovable(catalog.image());
+  /** {@code live} is the catalog as it is now. */
+  public Manifest takeAndDrop(CatalogImage live, Round round) throws IOException {
+    requireMovable(live);
     var _ = round.backUp();
     for (int left = ROUNDS; left > 0; left--) {
       String key = UUID.randomUUID().toString();
@@ -42,7 +43,7 @@ public record LastBackup(RemoteCatalog catalog, String collection) {
   }
 
   /** The restore would be refused, with the collection gone ({@code LastBackupTest}). */
-  public static void requireMovable(CatalogImage live) {
+  private static void requireMovable(CatalogImage live) {
     if (!NameGuards.canMove(live)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,

@@ -8,9 +8,9 @@ import dev.tidemark.wire.Topic;
 import dev.tidemark.wire.Wire;
 
 /**
- * Tells a collection's other nodes which queries an engine had when it crashed, hung or outgrew its memory. Each node used to
- * find out for itself, so one query ended every copy's engine twice ({@code OwnEngineTest}). News
- * that is lost or late costs no more than that.
+ * Tells a collection's other nodes which queries an engine had when it crashed, hung or outgrew its
+ * memory. Each node used to find out for itself, so one query ended every copy's engine twice
+ * ({@code OwnEngineTest}). News that is lost or late costs no more than that.
  */
 public final class CrashNews {
   /** {@code banMs} is 0 for a query that is only suspect. */

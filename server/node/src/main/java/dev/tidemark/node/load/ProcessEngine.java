@@ -133,7 +133,8 @@ public final class ProcessEngine implements ServingEngine {
     Beside beside = alone ? Beside.NOTHING : Beside.ANYTHING;
     await(
         turns.file(
-            alone, () -> refusable(noted(spec, files, beside, call.get(), false)).thenApply(_ -> files)));
+            alone,
+            () -> refusable(noted(spec, files, beside, call.get(), false)).thenApply(_ -> files)));
   }
 
   private boolean areSuspect(Suspects.Query files) throws RefusedObjectException {
@@ -367,7 +368,8 @@ public final class ProcessEngine implements ServingEngine {
   private CompletableFuture<RawJson> judged(
       CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<RawJson> call) {
     return named(
-        noted(spec, query, beside, call.thenApply(ProcessEngine::paced), true), ErrorCode.BAD_REQUEST);
+        noted(spec, query, beside, call.thenApply(ProcessEngine::paced), true),
+        ErrorCode.BAD_REQUEST);
   }
 
   /**
@@ -382,14 +384,19 @@ public final class ProcessEngine implements ServingEngine {
 
   /** A file that hangs the engine may only be on a slow disk, so other nodes are not told of it. */
   private <T> CompletableFuture<T> noted(
-      CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<T> call, boolean isQuery) {
+      CollectionSpec spec,
+      Suspects.Query query,
+      Beside beside,
+      CompletableFuture<T> call,
+      boolean isQuery) {
     return call.whenComplete(
         (_, failure) -> {
           if (failure == null || EngineException.kindOf(failure) != EngineException.Kind.ENDED) {
             suspects.answered(query);
           } else if (EngineException.wasOpenAtTheEnd(failure)) {
             long banMs = suspects.wasOpenAtTheEnd(query, beside);
-            if (EngineException.wasOpenAtACrash(failure) || (isQuery && EngineException.wasOpenAtAnOverrun(failure))) {
+            if (EngineException.wasOpenAtACrash(failure)
+                || (isQuery && EngineException.wasOpenAtAnOverrun(failure))) {
               crashed.accept(spec, new CrashNews.Crash(name, query, banMs));
             }
           }
