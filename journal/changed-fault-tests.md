@@ -893,7 +893,10 @@ Models that had not written these changes read them, and ran no earlier form.
 ## A refusal that a move now cures
 
 `SmallerBudgetsTest.nodesThatTheSplitsLeaveFullAreBlockedUntilRowsAreDeleted` wrote until its first refusal, and required the status `blocked` 10 s later. Since [MEM-7](bugs/MEM-7.md#nodes-that-were-filled-unevenly), a shard moves in that time and the write fits. The test now writes until one write is refused twice, 10 s apart. Its checks are the same. Nobody else has read that change.
-| `LocalTailTest`'s expected failure of [ROOM-5](bugs/ROOM-5.md) asked a node to serve an entry without room. It now asks the node to report that room as taken, and `TailRoomTest` that no such entry is saved. | Not yet checked. |
+
+## A node that was asked for room that it lacked
+
+`LocalTailTest`'s expected failure of [ROOM-5](bugs/ROOM-5.md) asked a node to serve an entry without room. It now asks the node to report that room as taken, and `TailRoomTest` checks that no such entry is saved. Nobody else has checked this yet.
 
 ## A gap that is now refused
 

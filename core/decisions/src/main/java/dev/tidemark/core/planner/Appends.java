@@ -79,7 +79,8 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
   private void saveInTail(
       CollectionRuntime runtime, Call.Append call, TailEntry entry, boolean onlyDeletes) {
     requireRoomInLog(runtime, entry.heapBytes(), onlyDeletes);
-    if (!onlyDeletes && runtime.gate().awaitsFlushes(entry)) {
+    if (!onlyDeletes
+        && (runtime.gate().awaitsFlushes(entry) || !runtime.gate().tryTakeShare(entry))) {
 
       Submissions.refuse(
           runtime,

@@ -16,6 +16,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,33 @@ class TailRoomTest {
     rig.report(node);
     rig.pass(500);
     assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
+  /** The flood's writes are built first, and their segments are what fills the node. */
+  @Test
+  void aFloodLeavesItsNeighboursSomeOfTheLastRoom() {
+    fillTo(95);
+    var small = new ShardLines(0, new byte[1_000], 1, 0, 0, 0);
+    rig.call(append(rig.state("other").spec(), small));
+
+    assertThatThrownBy(() -> IntStream.range(0, 1_000).forEach(_ -> floodOnce()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+
+    rig.call(append(rig.state("other").spec(), small));
+    rig.pass(3_000);
+    floodOnce();
+  }
+
+  private void floodOnce() {
+    var lines = new ShardLines(0, new byte[50_000], 1, 0, 0, 0);
+    try {
+      rig.call(append(rig.state("shop").spec(), lines));
+    } catch (TidemarkException refusal) {
+      if (refusal.code() != ErrorCode.LOG_FULL) {
+        throw refusal;
+      }
+      seal(1, 100_000);
+    }
   }
 
   @Test

@@ -61,6 +61,7 @@ public final class Ledger {
   private final NodeState node;
   private final Waitlist waitlist = new Waitlist();
 
+  private final HeadroomShares headroom = new HeadroomShares();
   private Share total = Share.NONE;
 
   /** Each replica's largest segment, if that is over one step. */
@@ -553,6 +554,10 @@ public final class Ledger {
     book(replica, Share.NONE, 0);
     onDemand.remove(replica);
     synonyms.release(replica);
+  }
+
+  HeadroomShares headroom() {
+    return headroom;
   }
 
   HeldSynonyms synonyms() {

@@ -84,6 +84,39 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
     return false;
   }
 
+  /**
+   * Counts an entry against its collection's share of each nearly full node, unless it has had that
+   * on one of them. That node is then to compact.
+   */
+  public boolean tryTakeShare(TailEntry entry) {
+    for (ReplicaState replica : collection.replicas()) {
+      Ledger ledger = ledgers.of(replica.node());
+      if (isNearlyFull(ledger, replica)
+          && ledger
+              .headroom()
+              .isPastShare(collection.name(), ledger.room(Ledger.Line.ROWS, 0), collection.now())) {
+        ledger.refused();
+        return false;
+      }
+    }
+    for (ReplicaState replica : collection.replicas()) {
+      Ledger ledger = ledgers.of(replica.node());
+      if (isNearlyFull(ledger, replica)) {
+        ledger
+            .headroom()
+            .took(collection.name(), entry.chargeOf(replica.placedShards()), collection.now());
+      }
+    }
+    return true;
+  }
+
+  private boolean isNearlyFull(Ledger ledger, ReplicaState replica) {
+    return replica.share().optional() == 0
+        && !collection.maySleep()
+        && WriteAdmission.counts(ledger.node())
+        && ledger.room(Ledger.Line.ROWS, 0) < 2 * ledger.step();
+  }
+
   /** Charges an entry if its nodes have ample room, and says whether they had. */
   public boolean tryAdmit(TailEntry entry) {
     ShardSet covered = ShardSet.EMPTY;

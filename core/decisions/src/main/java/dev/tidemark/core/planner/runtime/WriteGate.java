@@ -151,6 +151,11 @@ public final class WriteGate {
     return tail.awaitsFlushes(entry);
   }
 
+  /** See {@link TailAdmission#tryTakeShare}. */
+  public boolean tryTakeShare(TailEntry entry) {
+    return tail.tryTakeShare(entry);
+  }
+
   /** Refuses a write before it is built, if it was refused before and would be again. */
   public void admitAgain(String key) {
     if (last != null && last.keys().contains(key)) {
