@@ -118,13 +118,15 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
     long all = planner.settings().tailBytes();
     long own = Tail.MAX_BYTES;
     long has = runtime.state().tail().all().heapBytes() + bytes;
-    int copies = 1 + planner.catalog().draftsOf(runtime.name()).size();
-    long allHave = planner.catalog().tailBytesWithCopies() + copies * bytes;
+    int drafts = planner.catalog().draftsOf(runtime.name()).size();
+    long allHave = planner.catalog().tailBytesWithCopies() + (1L + drafts) * bytes;
+    // One draft is usual, as in a nightly rebuild, and its copy costs the collection no share.
+    long share = Math.max(1, drafts) * has;
     if (!onlyDeletes) {
       all -= all / DELETES_SHARE;
       own -= own / DELETES_SHARE;
     }
-    if (has > own || !Shares.allows(copies * has, allHave, all)) {
+    if (has > own || !Shares.allows(share, allHave, all)) {
       runtime.jobs().flushes().want();
       Submissions.refuse(
           runtime,

@@ -212,14 +212,14 @@ class HeapSharesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 8})
-  void aTailAndItsDraftsCopiesTakeHalfOfTheTailsRoom(int drafts) {
+  void aTailAndItsDraftsCopiesLeaveAThirdOfTheTailsRoom(int drafts) {
     rig.create("mine", 1, 1);
     IntStream.range(0, drafts).forEach(number -> draft("mine", "d" + number));
 
     countUntil(ErrorCode.BACKLOG, 200, _ -> append("mine", 5_000));
 
     assertThat(rig.log.tailBytesWithCopies())
-        .isBetween(SMALL.tailBytes() / 3, SMALL.tailBytes() / 2);
+        .isBetween(SMALL.tailBytes() / 3, SMALL.tailBytes() * 2 / 3);
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -248,6 +250,24 @@ class RoomCheckTest {
     assertThatThrownBy(() -> IntStream.range(30, 60).forEach(add))
         .hasMessageContaining("room for this field's indexes");
     rig.call(new Call.AddField("other", Field.of("price", FieldType.LONG), null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesNeedRoomOnAShardsOnlyCopyWhileItsNodeIsDown(boolean small) {
+    rig.write("other", 18 * MB);
+    rig.nodes.get("n1").silent = true;
+    rig.planner.disconnected("n1");
+    rig.pass(5_000);
+    var lines = List.of(new ShardLines(0, new byte[50_000], 1, 0, 0, 0));
+    Runnable write =
+        small
+            ? () -> rig.call(Call.Append.of(rig.state("shop").spec(), write(false), lines))
+            : () -> rig.write("shop", MB / 20);
+
+    IntStream.range(0, 20).forEach(_ -> write.run());
+    assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> write.run()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NO_ROOM);
   }
 
   private void sealDeletes(int revised, boolean findsRows) {

@@ -13,7 +13,7 @@ sealed interface Growth {
   ToLongFunction<ShardSet> largestSegment();
 
   /**
-   * A write, which a node that is down does not stop.
+   * A write, which a node that is down does not stop if its shards have another copy.
    *
    * @param behindDebt what counts with it on a copy whose earlier writes wait for room
    */

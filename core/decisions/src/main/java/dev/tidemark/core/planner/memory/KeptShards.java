@@ -49,6 +49,24 @@ record KeptShards(ReplicaSet collection, ShardSet covered) {
         : covered.containsAll(served.union(replica.activeShards()));
   }
 
+  /**
+   * Whether a write must fit on a replica. One that is down need not have room, unless no other
+   * that is up has its shards. While an only copy reconnected, more was acknowledged than its node
+   * could ever hold ({@code RoomCheckTest}).
+   */
+  boolean needsRoomOn(ReplicaState replica) {
+    if (WriteAdmission.counts(replica.node())) {
+      return true;
+    }
+    ShardSet nowhereElse = on(replica);
+    for (ReplicaState other : collection.replicas()) {
+      if (WriteAdmission.counts(other.node())) {
+        nowhereElse = nowhereElse.minus(on(other));
+      }
+    }
+    return !nowhereElse.isEmpty();
+  }
+
   /** The shards that a replica is charged for in full. A moving copy stays until it has moved. */
   ShardSet on(ReplicaState replica) {
     return isOptional(replica)

@@ -125,8 +125,8 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
       covered = covered.union(shards);
       long charge = footprint.tail().added(entry, shards);
       if (charge > 0
-          && WriteAdmission.counts(replica.node())
-          && charge > ledgers.of(replica.node()).roomForTails(replica)) {
+          && charge > ledgers.of(replica.node()).roomForTails(replica)
+          && KeptShards.of(collection).needsRoomOn(replica)) {
         return false;
       }
     }
