@@ -169,6 +169,20 @@ class RewriteSizeTest extends EditingTest {
   }
 
   @Test
+  @KnownBug(id = "MEM-40", fails = "a rewrite of deletes that were ignored")
+  void deletesWhoseConditionsFailedLeaveNothing() throws IOException {
+    finalizeUpgrade();
+    write(each(n -> "'rev':1,'title':'%s'".formatted(("oak" + n).repeat(20))));
+    compactAll();
+    write(each(_ -> "'_delete':true,'_if':[{'field':'rev','eq':2}]"));
+    long before = length();
+
+    shelf.compact(piece -> piece.content().editCount() > 0, ALL, true);
+
+    assertThat(length()).as("a rewrite of deletes that were ignored").isLessThan(before);
+  }
+
+  @Test
   void aSealOfSmallRowsShrinksWhenAFewAreDeleted() throws IOException {
     finalizeUpgrade();
     write(each(n -> "'rev':" + n));

@@ -60,7 +60,8 @@ record RoomCheck(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
     long largest = growth.largestSegment().applyAsLong(shards);
     return switch (growth) {
       case Growth.Write write -> {
-        boolean mayRefuse = ledger.mayRefuse(write.intake()) || KeptShards.of(collection).needsRoomOn(replica);
+        boolean mayRefuse =
+            ledger.mayRefuse(write.intake()) || KeptShards.of(collection).needsRoomOn(replica);
         long bytes = mayRefuse ? write.bytes().applyAsLong(shards) : 0;
         if (bytes > 0 && ledger.isInDebt() && replica.share().owed() > 0) {
           bytes += write.behindDebt().applyAsLong(shards);
