@@ -166,6 +166,9 @@ final class Mover {
   private void part(NodePlan node, List<NodePlan> targets) {
     var moves = new ArrayList<Move.Weighed>();
     for (CollectionPlan collection : node.collections()) {
+      if (collection.spec().opaque()) {
+        continue; // Only its pipeline can cut its segments.
+      }
       var search = MoveSearch.onceParted(collection, layout(collection), cluster);
       search.tryRelieving(node, targets);
       effortLeft -= search.effort();
