@@ -28,7 +28,7 @@ class ProbesTest {
 
   @Test
   void aLostFileIsReportedAlsoIfItsLoadHasFailedBefore() {
-    String[] files = IntStream.range(0, 200).mapToObj(n -> "F" + n).toArray(String[]::new);
+    String[] files = IntStream.range(0, 400).mapToObj(n -> "F" + n).toArray(String[]::new);
     node.assign(Script.version(1), null, Script.staged(2, files));
     while (!node.loads.isEmpty()) {
       node.loadFailed(node.loads.keySet().iterator().next(), false);
@@ -43,22 +43,22 @@ class ProbesTest {
 
   @Test
   void aFileThatIsLostBehindSlowLoadsIsReportedAndSoIsItsReturn() {
-    String[] files = IntStream.range(0, 200).mapToObj(n -> "F" + n).toArray(String[]::new);
+    String[] files = IntStream.range(0, 400).mapToObj(n -> "F" + n).toArray(String[]::new);
     node.assign(Script.version(1), null, Script.staged(2, files));
     crawl(Timing.STALL_MS - Timing.TICK_MS);
     assertThat(node.probes).isEmpty();
 
     crawl(Timing.TICK_MS);
-    answer("F199", true);
+    answer("F399", true);
     assertThat(node.holding().troubles())
-        .containsExactly(new ReplicaReport.Trouble(object("F199"), true, "is not in the store"));
-    answer("F198", false);
+        .containsExactly(new ReplicaReport.Trouble(object("F399"), true, "is not in the store"));
+    answer("F398", false);
     while (!node.probes.isEmpty()) {
       answer(node.probes.element().file(), false);
     }
 
     crawl(Timing.STALL_MS);
-    answer("F199", false);
+    answer("F399", false);
     crawl(2 * Timing.STALL_MS);
     assertThat(node.holding().troubles()).isEmpty();
     assertThat(node.probes).isEmpty();
