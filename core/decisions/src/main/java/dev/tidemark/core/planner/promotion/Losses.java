@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner.promotion;
 
+import dev.tidemark.core.planner.memory.Ledger;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
@@ -71,6 +73,7 @@ public final class Losses {
   }
 
   public void handle() {
+    freeRoomOfPatches();
     boolean troubled = !lostInputs.isEmpty();
     for (ReplicaState replica : collection.replicas()) {
       troubled |= !replica.troubles().isEmpty();
@@ -101,6 +104,47 @@ public final class Losses {
         .forEach(promotion::refusedAlone);
     replaceStalledNext();
     reservations.staged().forEach(this::giveBackIfStalled);
+  }
+
+  /**
+   * Replacements may be staged in the room that is kept for patched rows, since some of them settle
+   * those. But a node needs that room to build its tail's rows again on next. If it lacks it, next
+   * never opens and the staged ones never enter a version, so they give their room back for a
+   * while, but for next's oldest ({@code PatchesBehindRewritesTest}).
+   */
+  private void freeRoomOfPatches() {
+    Step next = collection.state().next();
+    if (next == null || collection.state().tail().entries().isEmpty()) {
+      return;
+    }
+    if (collection.replicas().stream().noneMatch(replica -> lacksRoomFor(next, replica))) {
+      return;
+    }
+    collection.wakeAtNextTick();
+    if (collection.now() - promotion.newestSince() < Timing.STALL_MS) {
+      return;
+    }
+    var inTheWay = new ArrayList<>(reservations.reservedReplacements());
+    collection.backlog().inNext().stream()
+        .filter(change -> !(change instanceof Waiting.Seal))
+        .skip(1)
+        .forEach(inTheWay::add);
+    for (Waiting change : inTheWay) {
+      takeOutOfNext(change);
+      promotion.unstage(change, RETRY_MS);
+    }
+  }
+
+  /** Whether a replica has loaded next, and has too little free to build its tail again. */
+  private boolean lacksRoomFor(Step next, ReplicaState replica) {
+    Ledger ledger = ledgers.of(replica.node());
+    ReplicaReport report = replica.report();
+    return replica.share().patchRoom() + replica.share().tail()
+            > ledger.budget() - ledger.total().held()
+        && replica.node().isLive()
+        && report != null
+        && report.missingBytes() == 0
+        && replica.active().stream().anyMatch(copy -> !replica.canServe(next.version(), copy));
   }
 
   private boolean isRecomputable(Waiting change) {
