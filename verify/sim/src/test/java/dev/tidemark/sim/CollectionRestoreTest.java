@@ -270,13 +270,14 @@ class CollectionRestoreTest extends Script {
         .hasMessageContaining("no room");
     assertThat(sim.log.catalog.lastCollectionId()).isEqualTo(lastId);
 
-    sim.call(new Call.Drop(SHOP));
-    RestoreStep.Commit back = copy(backup, SHOP);
+    // The other collections soon spread over the room, and it may then be in pieces too small.
+    RestoreStep.Commit back = copy(backup, "back");
     RestoreStep.Commit twin = copy(backup, "twin");
+    sim.call(new Call.Drop(SHOP));
     var _ = send(back);
     assertThatThrownBy(() -> take(twin)).as("at the same moment").hasMessageContaining("no room");
     finish(back);
     settle();
-    assertThat(status(SHOP).blocked()).isNull();
+    assertThat(status("back").blocked()).isNull();
   }
 }

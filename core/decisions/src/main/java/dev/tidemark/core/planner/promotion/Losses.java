@@ -1,17 +1,17 @@
 package dev.tidemark.core.planner.promotion;
 
-import dev.tidemark.core.planner.memory.Ledger;
-import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Index;
