@@ -28,3 +28,9 @@ The skip now raises the catalog's term too. A group may have changed leaders in 
 A second model asked what the store knows, and **most of the limit fell**. The archive has the lost writes, so the group now [catches up from it](../catching-up-from-the-archive.md) before it answers. `StartCheckTest` tries copies from every moment of ten histories, and `CoordinatorGroupTest.aGroupOnOlderDisksCatchesUpFromTheArchiveBeforeItAnswers` has real processes.
 
 What stands is a write that never reached the archive: one of the last second, or of an outage of the store. Disks and store then have the same bytes as after a power cut just before that write. A running node may show the loss, which causes a break. It cannot undo it, as it holds only its own shards' lines and no receipt. `StartCheckTest.aCopyIsFoundOutThoughTheArchiveNeverHadWhatItLacks` is expected to fail.
+
+## A clean stop
+
+A third model found that one part of that limit was needless. A leader that got SIGTERM left without archiving its last second, though putting directories back begins with just such a stop. It now hands over, and then writes what its generation lacks, as any deposed leader may. So a copy or a restore from the archive loses nothing after a clean stop, if a node or worker was still running, and [a lone coordinator](LOG-21.md) finds out every copy.
+
+That holds a stop up by one write to the store, and for at most 2 s. The tests are `StartCheckTest.aLeaderThatStopsLeavesTheArchiveWithItsLastSecond` and `OldCopyTest.soItDoesOneFromTheLastSecondBeforeACleanStop`.

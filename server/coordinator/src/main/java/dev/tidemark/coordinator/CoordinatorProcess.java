@@ -450,7 +450,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** Closes it, once another member has taken over any lead that it has. */
   public void stop() {
     stopping = true;
-    log.handOver(ReplicatedLog.HAND_OVER_MS).join();
+    archive.shipRestAfter(() -> log.handOver(ReplicatedLog.HAND_OVER_MS).join());
     close();
   }
 

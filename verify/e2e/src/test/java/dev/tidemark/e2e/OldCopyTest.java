@@ -146,6 +146,27 @@ class OldCopyTest {
     assertThat(search(write(4)).hits()).hasSize(5);
   }
 
+  /** The last write comes just after a part of the archive, so the next is not due for a second. */
+  @Test
+  void soItDoesOneFromTheLastSecondBeforeACleanStop() throws IOException {
+    Path obstacle = blockNotes();
+    write(1);
+    var node = new Http(URI.create(url));
+    client.write("shop", "{\"id\": \"p2\"}".getBytes(UTF_8), "copied");
+    Eventually.holds(
+        () -> assertThat(node.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+    copyWhileItRuns();
+    client.write("shop", "{\"id\": \"p3\"}".getBytes(UTF_8), "last");
+    Process coordinator = running.remove("coordinator");
+    coordinator.destroy();
+    coordinator.onExit().join();
+    kill("node");
+    unblockNotes(obstacle);
+    startNode();
+
+    assertAcknowledgesNothing("it is an old copy, since the archive");
+  }
+
   @Test
   void aRunningNodeStopsItThoughTheStoreShowsNothing() throws IOException {
     loseWritesThatTheStoreNeverHeardOf();

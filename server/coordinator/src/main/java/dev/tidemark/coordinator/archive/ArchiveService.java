@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.archive;
 
+import java.util.Optional;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.protocol.Call;
@@ -37,6 +38,9 @@ public final class ArchiveService implements AutoCloseable {
 
   /** How long a sweep waits for the archive, before it leaves its files to the next sweep. */
   private static final long SWEEP_PATIENCE_MS = 5_000;
+
+  /** How long a store that does not answer holds up a stop. */
+  private static final long STOP_PATIENCE_MS = 2_000;
 
   private final Archiver.Host host;
   private final Reach reach;
@@ -116,6 +120,22 @@ public final class ArchiveService implements AutoCloseable {
     return store.hasOnlyEarlierRelease()
         ? new StartCheck.NoLoss() // Until they are upgraded, the archiver finds a loss afterwards.
         : StartCheck.run(store.early(hasStore ? host.cluster() : 0), host.cluster(), confirmed);
+  }
+
+  /**
+   * For a member that is stopping. It hands its lead over, and then archives its last changes. Only
+   * the disks would have those if no other member goes on, and an older copy that was put back would
+   * lose them unnoticed ({@code OldCopyTest}).
+   */
+  public void shipRestAfter(Runnable handOver) {
+    Optional<Generation> own = archiver.ownProgress().map(ArchiveProgress::generation);
+    handOver.run();
+    own.ifPresent(
+        generation ->
+            CompletableFuture.supplyAsync(
+                    () -> succeeds(() -> archiver.shipRest(generation)), Thread::startVirtualThread)
+                .completeOnTimeout(false, STOP_PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .join());
   }
 
   private interface Step {

@@ -115,11 +115,23 @@ public final class Archiver implements KeptStates {
         ownProgress()
             .filter(_ -> hasPassed(SHIP_EVERY_MS, shippedAtMs) || log.fillsAFile())
             .flatMap(progress -> log.next(progress.generation()));
-    if (due.isEmpty()) {
-      return;
+    if (due.isPresent()) {
+      shippedAtMs = unixTimeMs.getAsLong();
+      write(due.get());
     }
-    UnarchivedLog.Shipment next = due.get();
-    shippedAtMs = unixTimeMs.getAsLong();
+  }
+
+  /** Writes all that a generation lacks. This member was writing it, but need lead no longer. */
+  void shipRest(Generation generation) throws IOException {
+    long last = log.position(); // A successor's entries go on arriving.
+    for (var next = log.next(generation);
+        next.isPresent() && next.get().after().position() < last;
+        next = log.next(generation)) {
+      write(next.get());
+    }
+  }
+
+  private void write(UnarchivedLog.Shipment next) throws IOException {
     try {
       log.shipped(
           next, LogPart.write(reserve, next.after(), next.entries(), next.end().uploadEpoch()));

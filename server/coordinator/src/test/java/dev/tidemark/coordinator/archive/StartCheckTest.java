@@ -127,6 +127,23 @@ class StartCheckTest {
   }
 
   @Test
+  void aLeaderThatStopsLeavesTheArchiveWithItsLastSecond() throws IOException {
+    ArchivingGroup.Member stopping = group.leader();
+    Generation generation = stopping.archiver.ownProgress().orElseThrow().generation();
+    CatalogImage copy = group.catalog.image();
+    group.append("shop");
+    group.elect(1);
+    stopping.catchUp();
+
+    stopping.archiver.shipRest(generation);
+
+    assertThat(check(copy))
+        .isInstanceOfSatisfying(
+            StartCheck.Behind.class,
+            found -> assertThat(found.archived().position()).isEqualTo(group.catalog.position()));
+  }
+
+  @Test
   void aStoreThatIsDownIsNoSignThatNothingWasLost() {
     assertThatIOException()
         .isThrownBy(
