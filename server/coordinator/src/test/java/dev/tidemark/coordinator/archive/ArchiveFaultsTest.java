@@ -240,12 +240,22 @@ class ArchiveFaultsTest {
       return Optional.of(checked(state, state.timeMs()));
     }
 
+    /** A refusal passes only if the run has left a gap at that time. */
     private ArchivedState readUpToAGap(long atMs) throws IOException {
       try {
         return reader.read(ArchiveReader.Wanted.at(atMs));
       } catch (DamagedArchiveException e) {
         assertThat(e).hasMessageContaining("it has no record of changes between");
-        return reader.read(new ArchiveReader.Wanted(atMs, 0, true));
+        ArchivedState before = reader.read(new ArchiveReader.Wanted(atMs, 0, true));
+        Map.Entry<Long, CatalogImage> next = record.higherEntry(before.timeMs());
+        assertThat(next).as("an entry that the archive lacks").isNotNull();
+        boolean isSkip =
+            next.getValue().provenance().restarts().stream()
+                .anyMatch(restart -> restart.position() == before.image().position());
+        assertThat(isSkip && next.getKey() > atMs)
+            .as("all that followed is a later skip, which the next snapshot shows")
+            .isFalse();
+        return before;
       }
     }
 

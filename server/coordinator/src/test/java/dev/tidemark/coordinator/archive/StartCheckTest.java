@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.archive;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -112,12 +113,12 @@ class StartCheckTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"archive/.*snapshot", "histories/.*snapshot"})
-  void aDamagedArchiveStillShowsTheLoss(String damaged) throws IOException {
+  @CsvSource({"archive/.*snapshot, true", "archive/.*snapshot, false", "histories/.*snapshot, false"})
+  void aDamagedArchiveStillShowsTheLoss(String damaged, boolean isMissing) throws IOException {
     CatalogImage copy = group.catalog.image();
     group.append("shop");
     group.second();
-    group.store.keys(damaged).forEach(key -> group.store.files.put(key, new byte[1]));
+    group.store.keys(damaged).forEach(key -> group.store.files.compute(key, (_, _) -> isMissing ? null : new byte[1]));
 
     assertThat(check(copy)).isEqualTo(new StartCheck.Lost("the archive is damaged"));
     assertThat(check(group.catalog.image())).isEqualTo(new StartCheck.NoLoss());
