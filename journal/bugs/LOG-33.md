@@ -31,6 +31,8 @@ What stands is a write that never reached the archive: one of the last second, o
 
 ## A clean stop
 
-A third model found that one part of that limit was needless. A leader that got SIGTERM left without archiving its last second, though putting directories back begins with just such a stop. It now hands over, and then writes what its generation lacks, as any deposed leader may. So a copy or a restore from the archive loses nothing after a clean stop, if a node or worker was still running, and [a lone coordinator](LOG-21.md) finds out every copy.
+A third model found that one part of that limit was needless. A leader that got SIGTERM left without archiving its last second, though putting directories back begins with just such a stop. It now hands over, and then writes what its generation lacks, as any deposed leader may. So a copy or a restore from the archive loses nothing after a clean stop, if a query node was still running, and [a lone coordinator](LOG-21.md) finds out every copy.
+
+A worker asks the planner before it saves, so that last write goes to the next peer after 50 ms. On real processes, three members lost the last write in three stops of three without this, and in none with it.
 
 That holds a stop up by one write to the store, and for at most 2 s. The tests are `StartCheckTest.aLeaderThatStopsLeavesTheArchiveWithItsLastSecond` and `OldCopyTest.soItDoesOneFromTheLastSecondBeforeACleanStop`.

@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.archive;
 
-import java.util.Optional;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.protocol.Call;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -124,11 +124,12 @@ public final class ArchiveService implements AutoCloseable {
 
   /**
    * For a member that is stopping. It hands its lead over, and then archives its last changes. Only
-   * the disks would have those if no other member goes on, and an older copy that was put back would
-   * lose them unnoticed ({@code OldCopyTest}).
+   * the disks would have those if no other member goes on, and an older copy that was put back
+   * would lose them unnoticed ({@code OldCopyTest}).
    */
   public void shipRestAfter(Runnable handOver) {
     Optional<Generation> own = archiver.ownProgress().map(ArchiveProgress::generation);
+    store.hurry();
     handOver.run();
     own.ifPresent(
         generation ->

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class RelayedStore implements ArchiveStore {
   private static final long TIMEOUT_MS = 120_000;
   private static final long PATIENCE_MS = 1_500;
+  private static final long HURRIED_PATIENCE_MS = 50;
   private static final int ASKED_OF_EACH_KIND = 2;
 
   /** For this long a peer that has answered is asked first, even if it is a query node. */
@@ -40,6 +41,7 @@ final class RelayedStore implements ArchiveStore {
 
   private final Reach reach;
   private volatile @Nullable Favourite favourite;
+  private volatile long patienceMs = PATIENCE_MS;
 
   RelayedStore(Reach reach) {
     this.reach = reach;
@@ -59,7 +61,7 @@ final class RelayedStore implements ArchiveStore {
                   .whenComplete((reply, failure) -> answers.add(new Answer(peer, reply, failure)));
           awaited++;
         }
-        Answer answer = answers.poll(PATIENCE_MS, TimeUnit.MILLISECONDS);
+        Answer answer = answers.poll(patienceMs, TimeUnit.MILLISECONDS);
         if (answer != null && answer.reply() != null) {
           favour(answer.peer());
           return answer.reply();
@@ -73,6 +75,11 @@ final class RelayedStore implements ArchiveStore {
       throw new InterruptedIOException();
     }
     throw new IOException(why);
+  }
+
+  /** For a coordinator that is stopping. A worker that saves a file may wait for a planner. */
+  void hurry() {
+    patienceMs = HURRIED_PATIENCE_MS;
   }
 
   private void favour(Connection peer) {

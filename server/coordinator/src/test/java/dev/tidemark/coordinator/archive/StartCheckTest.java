@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.archive;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -113,12 +113,19 @@ class StartCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"archive/.*snapshot, true", "archive/.*snapshot, false", "histories/.*snapshot, false"})
+  @CsvSource({
+    "archive/.*snapshot, true",
+    "archive/.*snapshot, false",
+    "histories/.*snapshot, false"
+  })
   void aDamagedArchiveStillShowsTheLoss(String damaged, boolean isMissing) throws IOException {
     CatalogImage copy = group.catalog.image();
     group.append("shop");
     group.second();
-    group.store.keys(damaged).forEach(key -> group.store.files.compute(key, (_, _) -> isMissing ? null : new byte[1]));
+    group
+        .store
+        .keys(damaged)
+        .forEach(key -> group.store.files.compute(key, (_, _) -> isMissing ? null : new byte[1]));
 
     assertThat(check(copy)).isEqualTo(new StartCheck.Lost("the archive is damaged"));
     assertThat(check(group.catalog.image())).isEqualTo(new StartCheck.NoLoss());
