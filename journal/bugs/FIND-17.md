@@ -12,4 +12,4 @@
 
 **Test.** `RequestsTest.aNullConditionDoesNotWidenADelete`, whose first three cases failed without the fix.
 
-**Still open** for a line's `_if`, where a null condition is still left out, so that the named row changes under a weaker condition than was meant. No fix was built. The parser that would refuse it also reads saved lines, and the Kafka feeder would skip records that it saves today.
+**A line's `_if`** had the same fault, and a tester deleted 9 of 10 rows by it. A node or worker now refuses that in a new line too, and still reads saved ones as before: see `norTheConditionOfANewLine`. The Kafka feeder logs and skips such a record, as it does any bad one.

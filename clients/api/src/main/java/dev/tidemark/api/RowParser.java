@@ -52,7 +52,19 @@ public final class RowParser {
   /** The names of the fields, and after them the {@link #KEYS}. */
   private final String[] lineNames;
 
+  private final boolean isForNewLines;
+
   public RowParser(CollectionSpec spec) {
+    this(spec, false);
+  }
+
+  /** One that also refuses what earlier releases saved, and so must read no saved line. */
+  public static RowParser forNewLines(CollectionSpec spec) {
+    return new RowParser(spec, true);
+  }
+
+  private RowParser(CollectionSpec spec, boolean isForNewLines) {
+    this.isForNewLines = isForNewLines;
     this.spec = spec;
     fields = spec.fields();
     places = new HashMap<>(2 * fields.size());
@@ -238,13 +250,17 @@ public final class RowParser {
         values.add(place, nextValue(in, fields.get(place)));
       } else {
         JsonToken token = in.nextToken();
-        keys[place - fields.size()] = name.equals(IF) ? CONDITION.readValue(in) : value(in, token);
+        keys[place - fields.size()] = name.equals(IF) ? conditionAt(in) : value(in, token);
       }
     }
     if (in.nextToken() != null) {
       throw Checks.bad("expected one JSON object on each line, and nothing after it");
     }
     return rowOf(keys, values, nulls(seen, values));
+  }
+
+  private @Nullable Object conditionAt(JsonParser in) {
+    return CONDITION.readValue(isForNewLines ? new NoNullConditions(in) : in);
   }
 
   /** {@code keys} has the value of each of {@link #KEYS}. */

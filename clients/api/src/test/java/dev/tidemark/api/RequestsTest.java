@@ -51,6 +51,22 @@ class RequestsTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'field':'price','gte':1,'lt':null}",
+        "{'any':[{'not':{'field':'brand','eq':null,'gt':'a'}}]}"
+      })
+  void norTheConditionOfANewLine(String filter) {
+    byte[] line =
+        bytes("{'id':'a','_delete':true,'_if':[%s]}".formatted(filter).replace('\'', '"'));
+
+    assertThatThrownBy(() -> RowParser.forNewLines(Shop.SPEC).parseLines(line))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST)
+        .hasMessageContaining("is null");
+    assertThat(new RowParser(Shop.SPEC).parseLines(line)).as("a saved one").hasSize(1);
+  }
+
   @Test
   void aRangeOfTheJavaClientMayStillBeOpen() {
     var delete = new DeleteRequest(List.of(Filter.between("brand", "a", null)));

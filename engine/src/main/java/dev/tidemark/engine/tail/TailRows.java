@@ -53,7 +53,7 @@ public final class TailRows {
   public static List<ShardLines> check(Engine engine, CollectionSpec spec, byte[] body) {
     engine.requireFor(spec);
     var byShard = new TreeMap<Integer, Gathered>();
-    new RowParser(spec)
+    RowParser.forNewLines(spec)
         .parseLines(
             body,
             (row, start, end) -> {

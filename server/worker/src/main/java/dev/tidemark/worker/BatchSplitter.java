@@ -22,7 +22,8 @@ final class BatchSplitter {
 
   /** Parses JSON Lines. An id may occur again, and then its last row counts. */
   static List<Row> parse(CollectionSpec spec, byte[] body) {
-    return WriteCores.ofWrite(body.length / ROW_BYTES, () -> parse(new RowParser(spec), body));
+    return WriteCores.ofWrite(
+        body.length / ROW_BYTES, () -> parse(RowParser.forNewLines(spec), body));
   }
 
   private static List<Row> parse(RowParser parser, byte[] body) {
