@@ -680,11 +680,11 @@ A second model checked this. It found that dropping the hint hides no fault of s
 
 It also checked that the simulator's wait for a flush rose from 2 to 11 minutes with the age at which a tail is flushed. The slack is the same, but a flush that is due earlier could now stall for that long unnoticed. `DirectoryGenerationTest`'s store learned of the marker `ADD_ONLY`, with the same assertion.
 
-### Two changes that nobody else has checked yet
+### Two changes to chaos and `OldCopyTest`
 
 Chaos reported a wrong sum for an own engine's collection of one shard. Its `Pipeline` had rewritten one row in two segments of one seal, which have no order, and the sum was off by just the difference between those two rows. Only a seal's first segment of a shard now rewrites a row.
 
-`OldCopyTest`'s check of numbers counted as skipped in a run that met [LOG-32](bugs/LOG-32.md), until that was fixed.
+`OldCopyTest`'s check of numbers counted as skipped in a run that met [LOG-32](bugs/LOG-32.md), until that was fixed. Nobody else has checked that.
 
 ### The changes after 73865367
 
@@ -799,7 +799,7 @@ A model that wrote none of these compared each with its earlier form. Verdicts a
 | `SlowListingsTest`'s mock has a thread for each request (6699d449). | As strict. It still answers no listing. |
 | MEM-7's mark is gone (6699d449). | Stricter. The same 90 batches must now all pass. |
 
-`BackupTest.aStoreIsNotTakenFromAClusterThatMayRunThoughItsClaimIsGone` let `--assume-stopped` take the store from a cluster that answered. Since [STORE-35](bugs/STORE-35.md) it requires a refusal, and then the same eviction once that cluster is silent. The judge of `prices` allows for lost writes only under the new fault `wipe:coordinators`, as [the archive's entry](the-archive.md#the-drill) says. Nobody but their author has checked these two changes.
+`BackupTest.aStoreIsNotTakenFromAClusterThatMayRunThoughItsClaimIsGone` let `--assume-stopped` take the store from a cluster that answered. Since [STORE-35](bugs/STORE-35.md) it requires a refusal, and then the same eviction once that cluster is silent. The judge of `prices` allows for lost writes only under the new fault `wipe:coordinators`, as [the archive's entry](the-archive.md#the-drill) says.
 
 ## A fourth reading, of the changes after 8d31b004
 
@@ -856,7 +856,7 @@ A model that wrote none of these compared each with its earlier form, and with t
 | The mend of `TotalLinesTest` and `ExportsTest` (7d95eb11) | As strict. All ten inputs that eb6ce702 took out are tested. Each must now stop the import, as [IMPORT-4](bugs/IMPORT-4.md) decided, and lose no line with `--format csv`. |
 | The mend of chaos's `RefusalCheck` (86d99e9c) | **Still looser.** A force that cost nothing excused the refusal of any later draft. It must now have run while that draft was open. |
 
-That reader wrote this last mend, and the changes of [TEST-2](bugs/TEST-2.md) and [TEST-3](bugs/TEST-3.md). Nobody else has read those.
+That reader wrote this last mend, and the changes of [TEST-2](bugs/TEST-2.md) and [TEST-3](bugs/TEST-3.md).
 
 ## The model's break
 
@@ -872,7 +872,7 @@ A model that had not written d9aac726 read its three changes.
 | `LostDisksTest` waits for the archive. | Stricter in its checks, but **narrower**. Coordinators that are wiped before their first snapshot is archived still give a final 404, and no test shows that now. No restore from the archive could bring that collection back. |
 | `EvictionTest`'s case of UPGRADE-7 fails the question with `METHOD_NOT_ALLOWED`, and not an `IOException`. | As strict. The earlier form would have let a broken link vouch, which a new case forbids. |
 
-`OldCopyTest`'s cases of a copy that the store does not show now hide the archive's index too, since [it would show them](bugs/LOG-21.md). Their checks are the same. Nobody else has read that change.
+`OldCopyTest`'s cases of a copy that the store does not show now hide the archive's index too, since [it would show them](bugs/LOG-21.md). Their checks are the same.
 
 ## Testers' readings of the later fixes
 
@@ -888,25 +888,86 @@ Models that had not written these changes read them, and ran no earlier form.
 | `KafkaFaultsTest` gives FEED-17's case a real older disk. | As strict, though a position without a mark is trusted. **Its timing changed:** `request.timeout.ms` went from 30 s to 61 s. |
 | `EpochsTest` | As strict about ignored writes, but it accepts 410 where the key was to be new. |
 | `TotalLinesTest`, `ExportsTest` | Stricter about wrong data, and **looser about refusals**: five valid tables no longer import unaided. |
-| `RegistrarTest`'s groups have no planner, and so had no feature level. They now have level 2, as a new cluster does ([MOVE-11](bugs/MOVE-11.md)). | Not yet checked. No assertion changed. |
+| `RegistrarTest`'s groups have no planner, and so had no feature level. They now have level 2, as a new cluster does ([MOVE-11](bugs/MOVE-11.md)). | As strict. No assertion changed. |
 
 ## A refusal that a move now cures
 
-`SmallerBudgetsTest.nodesThatTheSplitsLeaveFullAreBlockedUntilRowsAreDeleted` wrote until its first refusal, and required the status `blocked` 10 s later. Since [MEM-7](bugs/MEM-7.md#nodes-that-were-filled-unevenly), a shard moves in that time and the write fits. The test now writes until one write is refused twice, 10 s apart. Its checks are the same. Nobody else has read that change.
+`SmallerBudgetsTest.nodesThatTheSplitsLeaveFullAreBlockedUntilRowsAreDeleted` wrote until its first refusal, and required the status `blocked` 10 s later. Since [MEM-7](bugs/MEM-7.md#nodes-that-were-filled-unevenly), a shard moves in that time and the write fits. The test now writes until one write is refused twice, 10 s apart. Its checks are the same.
 
 ## A node that was asked for room that it lacked
 
-`LocalTailTest`'s expected failure of [ROOM-5](bugs/ROOM-5.md) asked a node to serve an entry without room. It now asks the node to report that room as taken, and `TailRoomTest` checks that no such entry is saved. Nobody else has checked this yet.
+`LocalTailTest`'s expected failure of [ROOM-5](bugs/ROOM-5.md) asked a node to serve an entry without room. It now asks the node to report that room as taken, and `TailRoomTest` checks that no such entry is saved.
 
 ## A gap that is now refused
 
-`ArchiveFaultsTest` read the archive at random times, and accepted a note for a time in a gap. Since [RESTORE-28](bugs/RESTORE-28.md) such a read is refused. The test accepts only that refusal, reads again up to the gap, and checks that state as before. Nobody else has read that change.
+`ArchiveFaultsTest` read the archive at random times, and accepted a note for a time in a gap. Since [RESTORE-28](bugs/RESTORE-28.md) such a read is refused. The test accepts only that refusal, reads again up to the gap, and checks that state as before.
 
 ## Two tests that depended on other numbers
-
-Nobody else has read these changes.
 
 - `ProbesTest` queues 400 files in place of 200, and `ResidentLedgerTest`'s widening lane 300, since a lane now loads up to 256 at once. The checks are the same.
 - `CollectionRestoreTest.fullNodesRefuseACopyAndTakeBackWhatWasDroppedFromThem` failed whenever a round of placement fell between its drop and its commit. It now copies the files before the drop, under another name. The checks are the same, but it is **narrower**, and the product does no better than before. Once other collections have spread over the freed room, nodes that were 92% full can refuse the dropped one: in one run it lacked 46,634 bytes of 11 MB. That is a clear refusal, and loses nothing.
 
 After a second model's reading, `ArchiveFaultsTest` accepts the refusal of a gap only if the run has an entry there that the archive lacks. `StartCheckTest` has a missing snapshot again, beside a damaged one.
+
+## A reading of the changes up to 3ca14a65
+
+A model that wrote none of these read them, and ran no earlier form. Another model added the last column.
+
+### Looser or narrower
+
+| change | verdict | since then |
+| --- | --- | --- |
+| `WriteOrderTest.aCallWhoseTurnNeverComesTimesOutUnsent` (fe051724) | **Looser.** A blocking call had to time out behind a write that never ends. In the new form that write ended first. The earlier form would have hung, since the wait had lost its timer. | Mended in 0d44f9c6, with the timer. Both forms are tested. |
+| `LastBackupTest` | Stricter about when a move is refused, but **narrower**. It called `requireMovable` itself, so no test failed if `takeAndDrop` lost that call. | Mended in ca9d0e04. |
+| `TotalLinesTest.aLabelLeavesOutNoRowThatHasItAsAValue` was removed (fedbe211). | **Looser.** Its table with a brand Total was refused, and such a row was dropped if it added up by chance ([IMPORT-14](bugs/IMPORT-14.md)). | Mended in 0d44f9c6, with the product. |
+| `ArchiveFaultsTest.readUpToAGap` | The checks of the state are the same. But it **accepts the refusal at any time**, without asking whether the run made a gap there, and does not require it either. | Mostly mended in a321df9b: a refusal needs a later entry in the run that is no mere skip. It is still not required. |
+| `KeywordQueryTest` no longer asks a copy of one shard past the limit. | **Looser, by design** ([FIND-10](bugs/FIND-10.md)): a refusal now depends on the placement. Its other changes are stricter. | Partly mended in 0d44f9c6: a copy whose one shard is itself past the limit must refuse. |
+| `StartCheckTest.aDamagedArchiveStillShowsTheLoss` | Stricter in its checks, but the snapshot is overwritten and not removed. So the case **no longer covers a missing snapshot**. | Mended in a321df9b. |
+| `EpochsTest.aRestoredCollectionLeavesSuchAKeyBehind` | **Removed with the behaviour.** `MovedNameTest` covers how long moved keys last. | It needs no mend. |
+| `OlderDraftsTest.aBlockedOneIsPublishedByDiscarding` | It is no longer an expected failure, and checks more. But its history changed and it finalizes first, so **it does not show that the earlier case passes** before the upgrade is finalized. | Not mended. |
+| `BegunBeforeABreakTest` | Stricter, with six kinds of change for two. But only one new case covers a restore below level 2. | Not mended. |
+| `TotalLinesTest`'s expected failure of CLI-38 has `jumlah` for `Jumlah`. | Fair: the earlier input is now a passing case. | It needs no mend. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `SmallerBudgetsTest` writes until two refusals | As strict. The workload changed, but the same status is required after a refusal that lasts, and a first refusal is excused only if that same write then fits. |
+| `LocalTailTest`'s ROOM-5, with `TailRoomTest` | A fair replacement: the node must report the room and release it, and the planner must refuse or hold writes. The halves meet only through a fake node, so neither shows that an acknowledged entry is served. |
+| `RegistrarTest`'s groups at level 2, and `withoutAncestor()` | As strict: no assertion changed. Its groups no longer run below level 2; `MovedNameTest` has an unfinalized case. |
+| `OldCopyTest` hides the archive | As strict. The same checks, and a new case has the archive. |
+| Chaos's `RefusalCheck` (b983a61b) | Stricter. A force must overlap the draft's life, and still excuses one draft for each collection. |
+| Chaos's `Pipeline` rewrites only in a shard's first segment (1fbbe058) | Right: the case that it drops has no defined answer. No check changed. |
+| TEST-2: `GrowthWatch`, `Trends`, `NextRelease`, `CopyHistoryTest`, `TraceTest`, `unknown.test.js` | Stricter, each. `unknown.test.js` still waits 120 s if the first answer is slow, as TEST-2 says. Of those last two, only the present form was read. `PatchRoomTest` (382501bb) and chaos's audit (365dc91c) are stricter too. |
+| TEST-3: `ShopAnswer`, `Convergence`, `FinalRepliesTest`, `RecreatedCollectionTest` | Stricter, each. |
+| The simulator's `History` | Stricter: a stage that is published is now checked against its checkpoint's rows. Its publish skips the rule about unseen changes, which is right for a rollback. |
+| `SimWorker` reads from `cachedByWorkers` | As strict: the set is empty but in one case of `SleepTest`. |
+| `SimEngine` packs; `Log` and `Simulation` gain `LoadCheck` | As strict, and stricter. Index lengths are the same. |
+| `AcknowledgedTest` | Stricter: the same 300 steps, and also cuts. |
+| `MovedCollectionTest` (MOVE-7) | Stricter: the plain drop must get 409, and no row may be lost after a second backup. |
+| `LostDisksTest` hides the archive | Stricter, and covers what was called narrower before. The same case with an archive is left to the new restore case, which does not check for 503. |
+| `EveryKeyTest` | Stricter. Its seeds draw other searches, since it has more keys. |
+| `ProcessEngineTest` | Stricter: indexes, retries and the count of crashes. Position 3 of a bad rows file became a bad index there. |
+| `ResidentLedgerTest` has 300 loads for 200 | As strict: `Width.MOST` rose, and it must still be reached. |
+| `PlainWriteOrderTest`, `PartsOfObjectsTest`, `LeadersTest`, `ClusterNameTest` | Stricter, or new signatures with the same checks. |
+| `CompactionPolicyTest`, `HandOverTest`, `GrowingRewriteTest`, `MemoryTest`, `SwitchesTest` | Stricter: expected failures must now pass, with the same bodies. |
+| `TailChargesTest`, `WakeRoomTest`, `ForwardedWriteTest`, `ChangesSinceForkTest`, `FirstLevelTest`, `KafkaFaultsTest`, `FilterStreamTest` | The same: moved helpers, signatures or a comment. |
+
+The other modified tests only gained lines.
+
+## A reading of the changes from there to 7f3a45fa
+
+A model that wrote none of these compared each with its earlier form. It ran only the earlier inputs of `MisreadsTest`. The looser ones are not mended.
+
+| change | verdict |
+| --- | --- |
+| `MisreadsTest.orByBeingWordsWhereTheRowsHaveNumbers` has three rows above the joined header in two tables, where it had one (0d44f9c6). | **Looser, and it was not listed.** Both earlier inputs now fail: they are read with no refusal. That is the price of importing plain tables with digits in their ids and titles ([CLI-29](bugs/CLI-29.md)). |
+| `HeapSharesTest` lets a tail and its drafts' copies take two thirds of the tails' room, where it allowed half (284050dc). | **Looser, and it was not listed.** It follows [SHARE-7](bugs/SHARE-7.md), which no longer counts the first draft. But the bound also rose for the cases with no draft and with eight, which should stay near half. |
+| `CollectionRestoreTest` copies before the drop, under another name (6696a519). | **Narrower**, as its author says. Its assertions are the same, but no time passes between the drop and the commit, and the name is not the dropped one. So it no longer shows that full nodes take a collection back in the order in which an operator works. |
+| `ProcessEngineTest` expects one more crash in each of four cases (fd4bbaa4). | **Looser, by design, and it was not listed.** An open is repeated whole before its bad file is sought ([ENGINE-25](bugs/ENGINE-25.md)). The same file must be blamed, and a sound view must now open at the second try. |
+| `ProbesTest` queues 400 files (6dbeef42). | As strict. The lost file is still the last in the queue, and the times and checks are the same. |
+| `TotalLinesTest` (0d44f9c6) | Stricter. One table must be imported again where it was refused, and three new ones must stop the import. The refusal's words changed. |
+| `WriteOrderTest` (0d44f9c6), `LastBackupTest` (ca9d0e04), `ArchiveFaultsTest` and `StartCheckTest` (a321df9b) | Stricter. They are the mends above. |
+| `RoomCheckTest` (284050dc), `TailRoomTest` (93337560), `PatchesBehindRewritesTest` (75fe5928), and `RequestsTest`, `KeywordQueryTest` and `client.test.ts` (0d44f9c6) | They only add cases. |
+
+The other changes add cases, or follow a signature or the lint.

@@ -31,6 +31,6 @@ From a backup with no note of the successor, that rehearsal has the same inputs 
 - It is a copy if its source answers, or any first cell that answers has cells and is no trial. It then offers its name to nobody, and mixes its origins.
 - A first cell that is given a restored cell whose origin it never knew mixes its origins from then on.
 
-What is left is a rehearsal of *all* cells, with `--assume-stopped`, that can neither reach nor know of the live ones. It has the inputs of a real restore. `BackupTest.soIsOneBesideAnEarlierRestoreUnlessThatWasATrial` and `ClusterNameTest.norByTheOriginOfACellThatHasNotJoinedIt` show the rest.
+What is left is a rehearsal of *all* cells, with `--assume-stopped`, that can neither reach nor know of the live ones. It has the inputs of a real restore. `ClusterNameTest.norDoesARehearsalOfAllCellsThatCouldNotReachTheLiveOnes` gives a node the name that such a restore leaves, and is expected to fail. `BackupTest.soIsOneBesideAnEarlierRestoreUnlessThatWasATrial` and `ClusterNameTest.norByTheOriginOfACellThatHasNotJoinedIt` show the rest.
 
 **Cost.** After a first cell's restore, its nodes give 421 to the service's clients until a cell has joined, or the client follows. A client must be made anew for a cluster that was filled again by import, or restored while the old one ran. One that was restored while the old one was stopped is its successor, and is followed as the manual says.

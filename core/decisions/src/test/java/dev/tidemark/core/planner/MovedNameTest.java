@@ -10,10 +10,13 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
@@ -456,6 +459,20 @@ class MovedNameTest {
   }
 
   @Test
+  @KnownBug(id = "MOVE-13", fails = "a token from just before the upgrade")
+  void aLaterCellsTokenOutlastsTheUpgrade() {
+    service = new Service(0, FeatureLevels.FIRST);
+    recreateIn("east");
+    WriteToken token = service.cell("east").log.token();
+    write("before", token, null);
+    Service.CELLS.forEach(this::finalizeIn);
+
+    assertThat(refusalOf(() -> write("after", token, null)))
+        .as("a token from just before the upgrade")
+        .isNotEqualTo(ErrorCode.EXPIRED_TOKEN);
+  }
+
+  @Test
   void aDropThatWouldLoseWritesSinceTheBackupMustSaySo() {
     recreateIn("east");
     writePlainly("backed up");
@@ -469,6 +486,25 @@ class MovedNameTest {
     recreateIn("east");
     writePlainly("of its namesake");
     drop(east, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(id = "MOVE-7", fails = "(?s)a drop of what the backup lacks.*but was: null")
+  void soMustOneThatWouldLoseACheckpointOrAField(boolean checkpoint) {
+    recreateIn("east");
+    Rig east = service.cell("east");
+    writePlainly("backed up");
+    noteBackup(east);
+    Call<?> change =
+        checkpoint
+            ? new Call.SetCheckpoint(SHOP, "good", true)
+            : new Call.AddField(SHOP, Field.of("price", FieldType.LONG), null);
+    east.call(new Call.Guarded<>(change, "change", east.log.token()), PATIENCE_MS);
+
+    assertThat(refusalOf(() -> drop(east, false)))
+        .as("a drop of what the backup lacks")
+        .isEqualTo(ErrorCode.CONFLICT);
   }
 
   @Test

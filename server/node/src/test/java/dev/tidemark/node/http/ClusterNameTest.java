@@ -6,6 +6,7 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.protocol.Lineage;
+import dev.tidemark.known.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,17 @@ class ClusterNameTest {
       assertThat(live).map(name -> writeFor(name).status()).containsOnly(421);
       assertThat(trial).map(name -> writeFor(name).status()).containsOnly(200);
     }
+  }
+
+  /** Its restores found nobody running, so its list of cells has no mark of a copy. */
+  @Test
+  @KnownBug(id = "CLIENT-20", fails = "(?s)a live client's write.*but was: 200")
+  void norDoesARehearsalOfAllCellsThatCouldNotReachTheLiveOnes() {
+    var east = new CellId("east", 77, 0);
+    ClusterName live = ClusterName.of(1, cells(1, CellId.FIRST, east));
+    own = ClusterName.of(3, cells(3, CellId.FIRST, east)).restoredFrom(1, List.of(1L));
+
+    assertThat(writeFor(live).status()).as("a live client's write").isEqualTo(421);
   }
 
   private static Cells cells(long first, CellId self, CellId later) {
