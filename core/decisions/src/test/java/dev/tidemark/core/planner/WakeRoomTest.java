@@ -12,6 +12,9 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardLines;
@@ -169,6 +172,19 @@ class WakeRoomTest {
     }
 
     assertThat(rig.state("sleeper").tail().entries()).hasSize(11);
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aSleeperWakesHoweverManyFieldsItHasGained() {
+    rig.addNodes(1, 4 * MB);
+    rig.call(new Call.Create(onDemand(60, 1), 0));
+    rig.write("sleeper", 50_000);
+    for (int each = 0; each < 40; each++) {
+      var field = Field.of("t" + each, FieldType.TEXT);
+      rig.call(new Call.AddField("sleeper", field, IndexSettings.Text.named("folded")));
+    }
+
     assertThat(wakes("sleeper")).isTrue();
   }
 

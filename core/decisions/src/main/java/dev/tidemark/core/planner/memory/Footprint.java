@@ -534,7 +534,8 @@ public final class Footprint {
    */
   long missingIndexRoom(CollectionSpec spec, ShardSet placed) {
     Weight weight = ofNewest(placed);
-    return spec.opaque()
+    // A sleeper takes deletes without room, and with this room in its share it could not wake.
+    return spec.opaque() || spec.onDemand()
         ? 0
         : TailCharge.OBJECT_BYTES
             * Math.max(0, weight.segments() * spec.indexes().size() - weight.indexes());
