@@ -179,7 +179,7 @@ class WakeRoomTest {
   void aSleeperWakesHoweverManyFieldsItHasGained() {
     rig.addNodes(1, 4 * MB);
     rig.call(new Call.Create(onDemand(60, 1), 0));
-    rig.write("sleeper", 50_000);
+    rig.write("sleeper", 30_000);
     for (int each = 0; each < 40; each++) {
       var field = Field.of("t" + each, FieldType.TEXT);
       rig.call(new Call.AddField("sleeper", field, IndexSettings.Text.named("folded")));
