@@ -12,6 +12,7 @@ import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.planner.RestoreStep.Progress;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.TidemarkException;
@@ -247,9 +248,7 @@ class CollectionRestoreTest extends Script {
     assertThatThrownBy(() -> sim.call(drop)).hasMessageContaining("since this call began");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void fullNodesRefuseACopyAndTakeBackWhatWasDroppedFromThem(int copies) {
+  private Backup fillNodesAndBackUp(int copies) {
     cluster(3, 12 * MB);
     sim.engine.sizesVary = true;
     sim.engine.halvesSeals = true;
@@ -263,7 +262,25 @@ class CollectionRestoreTest extends Script {
       open.removeIf(each -> write.refusal != null && each.equals(name));
     }
     settle();
-    Backup backup = backUp(SHOP);
+    return backUp(SHOP);
+  }
+
+  /** Whether it fits depends on how the segments are cut, and so on the simulator's draws. */
+  @Test
+  @KnownBug(id = "RESTORE-31", fails = "there is no room", race = true)
+  void fullNodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread() {
+    Backup backup = fillNodesAndBackUp(1);
+    sim.call(new Call.Drop(SHOP));
+    run(20 * SECOND);
+    settle();
+
+    finish(copy(backup, SHOP));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void fullNodesRefuseACopyAndTakeBackWhatWasDroppedFromThem(int copies) {
+    Backup backup = fillNodesAndBackUp(copies);
     long lastId = sim.log.catalog.lastCollectionId();
 
     assertThatThrownBy(() -> take(new RestoreStep.Check("copy", backup.saved)))
