@@ -957,12 +957,12 @@ The other modified tests only gained lines.
 
 ## A reading of the changes from there to 7f3a45fa
 
-A model that wrote none of these compared each with its earlier form. It ran only the earlier inputs of `MisreadsTest`. The looser ones are not mended.
+A model that wrote none of these compared each with its earlier form. It ran only the earlier inputs of `MisreadsTest`. Each row says if it was mended.
 
 | change | verdict |
 | --- | --- |
 | `MisreadsTest.orByBeingWordsWhereTheRowsHaveNumbers` has three rows above the joined header in two tables, where it had one (0d44f9c6). | **Looser, and it was not listed.** Both earlier inputs now fail: they are read with no refusal. That is the price of importing plain tables with digits in their ids and titles ([CLI-29](bugs/CLI-29.md)). |
-| `HeapSharesTest` lets a tail and its drafts' copies take two thirds of the tails' room, where it allowed half (284050dc). | **Looser, and it was not listed.** It follows [SHARE-7](bugs/SHARE-7.md), which no longer counts the first draft. But the bound also rose for the cases with no draft and with eight, which should stay near half. |
+| `HeapSharesTest` lets a tail and its drafts' copies take two thirds of the tails' room, where it allowed half (284050dc). | **Looser, and it was not listed.** It follows [SHARE-7](bugs/SHARE-7.md), which no longer counts the first draft. But the bound also rose for the cases with no draft and with eight, which should stay near half. They are back at 50% and 53%. |
 | `CollectionRestoreTest` copies before the drop, under another name (6696a519). | **Narrower**, as its author says. Its assertions are the same, but no time passes between the drop and the commit, and the name is not the dropped one. So it no longer shows that full nodes take a collection back in the order in which an operator works. |
 | `ProcessEngineTest` expects one more crash in each of four cases (fd4bbaa4). | **Looser, by design, and it was not listed.** An open is repeated whole before its bad file is sought ([ENGINE-25](bugs/ENGINE-25.md)). The same file must be blamed, and a sound view must now open at the second try. |
 | `ProbesTest` queues 400 files (6dbeef42). | As strict. The lost file is still the last in the queue, and the times and checks are the same. |

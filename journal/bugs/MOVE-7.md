@@ -24,3 +24,5 @@ A tester found that a scheduled backup of the same collection lifted the refusal
 **What it leaves.** A plain drop does not notice a checkpoint or setting that is newer than the backup, nor a backup of the whole cell. `MovedNameTest.soMustOneThatWouldLoseACheckpointOrAField` and `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` show these, and are expected to fail. It is refused while there are drafts. The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
 
 **Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aMoveThatEndsWithAPlainDropLosesNoWrite`, which was expected to fail and now expects the refusal. `MovedNameTest.aDropThatWouldLoseWritesSinceTheBackupMustSaySo` adds a change of leader.
+
+**Two places with one name.** A tester lifted the refusal by a backup to another S3 server with the same bucket and prefix. A location's name now has its server (`BackupLocationTest`). The same path on two machines still counts as one place.

@@ -155,9 +155,10 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
 
   /** Tells it from other locations. It is never 0. */
   long hash() {
-    String name = volume.toString();
     String whole =
-        name.startsWith("s3://") ? name : Path.of(name).toAbsolutePath().normalize().toString();
+        volume instanceof BucketVolume bucket
+            ? bucket.address()
+            : Path.of(volume.toString()).toAbsolutePath().normalize().toString();
     return Sha256.first64Bits(whole.getBytes(StandardCharsets.UTF_8)) | 1;
   }
 

@@ -113,7 +113,7 @@ final class Belonging {
     int strangers = clusters.size() - Collections.frequency(clusters.values(), wire.cluster());
     whyAmongStrangers =
         leader == null && 2 * strangers > given.size() && hasWaited()
-            ? "another cluster's coordinators answer at %s; check --coordinators, and restart this process"
+            ? "another cluster's coordinators answer at %s; if they await a restore, leave this process running; otherwise check --coordinators, and restart it"
                 .formatted(new TreeSet<>(clusters.keySet()))
             : null;
     String why =
