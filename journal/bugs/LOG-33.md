@@ -31,8 +31,12 @@ What stands is a write that never reached the archive: one of the last second, o
 
 ## A clean stop
 
-A third model found that one part of that limit was needless. A leader that got SIGTERM left without archiving its last second, though putting directories back begins with just such a stop. It now hands over, and then writes what its generation lacks, as any deposed leader may. So a copy or a restore from the archive loses nothing after a clean stop, if a query node was still running, and [a lone coordinator](LOG-21.md) finds out every copy.
+A third model found that one part of that limit was needless. A leader that got SIGTERM left without archiving its last second, though putting directories back begins with just such a stop. It now hands over, and then writes what its generation lacks, as any deposed leader may. So a copy or a restore from the archive loses nothing after a clean stop of all members at once, if a query node was still running, and [a lone coordinator](LOG-21.md) finds out every copy.
 
 A worker asks the planner before it saves, so that last write goes to the next peer after 50 ms. On real processes, three members lost the last write in three stops of three without this, and in none with it.
 
 That holds a stop up by one write to the store, and for at most 2 s. The tests are `StartCheckTest.aLeaderThatStopsLeavesTheArchiveWithItsLastSecond` and `OldCopyTest.soItDoesOneFromTheLastSecondBeforeACleanStop`.
+
+**Still open: members that are stopped one after another.** A model that tested this fix stopped three members in turn under load, and put older copies back. With the leader first, 252 of 749 acknowledged writes were lost. With the leader last it was 35 of 1,033, and with all at once none. Only a member that still leads at its SIGTERM writes the rest, and the last one has lost its majority by then.
+
+No fix has been built. Any member that knows how far the archive has come could write the rest. But the test for the lead also keeps an evicted member from writing, and a follower may not have heard of the last commit. `StartCheckTest.soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst` is expected to fail.

@@ -25,3 +25,5 @@ A second model took the fix out, and saw that test fail.
 That delays a new cluster's first node by one look in the store. After 3 s without an answer the coordinators take the highest level, as a new cluster whose store is down must.
 
 `FirstLevelTest.andThoughEveryProcessRestartsSinceItFirstLooksInTheStore` and `ArchiveTest.emptyCoordinatorsLearnTheLostClustersLevelFromItsArchive` test it.
+
+**Still open: a slow store.** A model that tested the second fix made each request to the store take 4 s. The coordinators gave up after their 3 s, which must cover two listings and a read, and took the highest level. The restore exited 0, and the old release's node was refused for good. No fix has been built. They could stay at the lowest level until the look ends or a first collection is created. `ArchiveTest.theyLearnItFromASlowStoreToo` is expected to fail.

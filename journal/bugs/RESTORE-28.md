@@ -16,3 +16,5 @@
 **Cost.** With `--history`, a new generation takes a listing and a write more. A time in a gap that an earlier release left, or whose entries a member's snapshot had already replaced, needs `--up-to-damage`.
 
 **Test.** `ArchiveTest.aTimeDuringAFullStopHasEveryWriteOrIsRefused` fails in both cases without the fix.
+
+**A second fix.** A model that tested this one found that a time just before `upgrade finalize` was refused as damaged. The entry that raises the level [ends a generation](RESTORE-12.md), and was in no log, so nothing showed when the state before it had ended. It is now added to the generation that it ends. The leader also stops adding once it has reached the position at which it began, as steady writes would otherwise put the next snapshot off for ever. `ArchiveTest.aTimeJustBeforeAnUpgradeIsFinalizedCanBeRestored` fails without either change. Neither was run on real processes.

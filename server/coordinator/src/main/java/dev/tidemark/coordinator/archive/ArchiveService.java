@@ -128,7 +128,7 @@ public final class ArchiveService implements AutoCloseable {
    * would lose them unnoticed ({@code OldCopyTest}).
    */
   public void shipRestAfter(Runnable handOver) {
-    Optional<Generation> own = archiver.ownProgress().map(ArchiveProgress::generation);
+    Optional<Generation> own = archiver.generationAtStop();
     store.hurry();
     handOver.run();
     own.ifPresent(

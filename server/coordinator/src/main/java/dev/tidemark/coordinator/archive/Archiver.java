@@ -121,6 +121,11 @@ public final class Archiver implements KeptStates {
     }
   }
 
+  /** The generation that this member should complete if it stops now. */
+  Optional<Generation> generationAtStop() {
+    return ownProgress().map(ArchiveProgress::generation);
+  }
+
   /** Writes all that a generation lacks. This member was writing it, but need lead no longer. */
   void shipRest(Generation generation) throws IOException {
     long last = log.position(); // A successor's entries go on arriving.
@@ -222,7 +227,8 @@ public final class Archiver implements KeptStates {
   private void finish(ArchiveIndex ended) {
     try {
       ArchiveProgress at = ended.endOfLog(store);
-      for (var rest = log.rest(at); rest.isPresent(); rest = log.rest(at)) {
+      long last = log.position(); // Entries that go on arriving must not hold up the snapshot.
+      for (var rest = log.rest(at); rest.isPresent() && at.position() < last; rest = log.rest(at)) {
         UnarchivedLog.Point end = rest.get().end();
         at = at.with(LogPart.write(store, at, rest.get().entries(), end.uploadEpoch()), end.term());
       }

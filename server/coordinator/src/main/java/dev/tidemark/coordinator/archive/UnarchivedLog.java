@@ -58,7 +58,7 @@ public final class UnarchivedLog {
   private long bytes;
   private @Nullable ArchiveProgress progress;
 
-  /** The entries before the one that ended the last generation, which may lack some of them. */
+  /** The last entries of the generation that has ended, which may lack some of them. */
   private List<Held> beforeStart = List.of();
 
   /** Those of the entries that a restore would miss. */
@@ -81,23 +81,27 @@ public final class UnarchivedLog {
   public synchronized void applied(LogEntry.Planned entry, byte[] encoded, Catalog catalog) {
     // Time passes in an idle cluster too, and that alone is not worth a write to the store.
     boolean isChange = false;
-    boolean endsGeneration = false;
+    boolean skips = false;
+    boolean raisesLevel = false;
     for (CatalogRecord record : entry.batch().records()) {
       isChange |=
           !(record instanceof CatalogRecord.EpochStarted
               || record instanceof CatalogRecord.EpochDated);
-      // A skip may follow a loss, and a snapshot's head has the level.
-      endsGeneration |=
-          record instanceof CatalogRecord.NumbersSkipped
-              || record instanceof CatalogRecord.LevelRaised;
+      skips |= record instanceof CatalogRecord.NumbersSkipped;
+      raisesLevel |= record instanceof CatalogRecord.LevelRaised;
       if (record instanceof CatalogRecord.Dropped) {
         lastDrop = catalog.position();
       }
     }
     long timeMs = entry.timeMs() > 0 ? entry.timeMs() : unixTimeMs.getAsLong();
     var held = new Held(new LogPart.Entry(timeMs, encoded), Point.of(catalog), entry.timeMs() > 0);
-    if (endsGeneration || held.bytes() > MAX_ENTRY_BYTES || !catalog.hasHadCollections()) {
-      List<Held> last = List.copyOf(entries);
+    // A skip may follow a loss, and a snapshot's head has the level.
+    boolean needsSnapshot = skips || held.bytes() > MAX_ENTRY_BYTES || !catalog.hasHadCollections();
+    if (needsSnapshot || raisesLevel) {
+      var last = new ArrayList<>(entries);
+      if (!needsSnapshot) {
+        last.add(held); // Its time shows until when the state before it lasted.
+      }
       restartAt(catalog);
       beforeStart = last;
       return;

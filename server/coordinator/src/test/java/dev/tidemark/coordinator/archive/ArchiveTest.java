@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -298,6 +300,52 @@ class ArchiveTest {
 
     store.files.remove(ObjectStore.claimKey(group.cluster));
     assertThat(levelOfFormerTenant()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "RESTORE-12", fails = "the lost cluster's level")
+  void theyLearnItFromASlowStoreToo() throws IOException {
+    store.files.put(ObjectStore.claimKey(group.cluster), new byte[1]);
+    writeFor(1);
+    var tenant = new FormerTenant(store);
+    CompletableFuture<OptionalInt> level = tenant.level();
+
+    // The store answers only once they have given up, or have shown that they do not.
+    var _ = level.copy().completeOnTimeout(OptionalInt.empty(), 30, TimeUnit.SECONDS).join();
+    tenant.look(group.cluster + 1);
+
+    assertThat(level.join()).as("the lost cluster's level").hasValue(FeatureLevels.FIRST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimeJustBeforeAnUpgradeIsFinalizedCanBeRestored(boolean isBusy) throws IOException {
+    var kept = new ArchivingGroup(Duration.ofHours(1), 1 << 20);
+    kept.create("shop");
+    kept.second();
+    kept.append("shop");
+    kept.second();
+    long position = kept.catalog.position();
+    long atMs = kept.nowMs;
+    kept.second();
+    kept.commit(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    var requests = new AtomicLong();
+    kept.network =
+        request -> {
+          assertThat(requests.incrementAndGet()).as("requests for a generation").isLessThan(100);
+          if (isBusy) {
+            kept.append("shop");
+          }
+          return kept.store.serve(request);
+        };
+    kept.second();
+    kept.network = kept.store::serve;
+    kept.second();
+
+    var ofKept = new ArchiveReader(kept.store);
+    assertThat(ofKept.read(ArchiveReader.Wanted.at(atMs)).image().position()).isEqualTo(position);
+    assertThat(Format.encode(ofKept.read(ArchiveReader.Wanted.LATEST).image()))
+        .isEqualTo(Format.encode(kept.catalog.image()));
   }
 
   private OptionalInt levelOfFormerTenant() throws IOException {

@@ -152,6 +152,24 @@ class StartCheckTest {
   }
 
   @Test
+  @KnownBug(id = "LOG-33", fails = "the last write is in the archive")
+  void soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst() throws IOException {
+    ArchivingGroup.Member stopping = group.leader();
+    CatalogImage copy = group.catalog.image();
+    group.append("shop");
+    group.elect(1);
+    stopping.catchUp();
+
+    for (Generation generation : stopping.archiver.generationAtStop().stream().toList()) {
+      stopping.archiver.shipRest(generation);
+    }
+
+    assertThat(check(copy))
+        .as("the last write is in the archive")
+        .isInstanceOf(StartCheck.Behind.class);
+  }
+
+  @Test
   void aStoreThatIsDownIsNoSignThatNothingWasLost() {
     assertThatIOException()
         .isThrownBy(
