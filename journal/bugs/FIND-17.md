@@ -13,3 +13,5 @@
 **Test.** `RequestsTest.aNullConditionDoesNotWidenADelete`, whose first three cases failed without the fix.
 
 **A line's `_if`** had the same fault, and a tester deleted 9 of 10 rows by it. A node or worker now refuses that in a new line too, and still reads saved ones as before: see `norTheConditionOfANewLine`. The Kafka feeder logs and skips such a record, as it does any bad one.
+
+The TypeScript client's `write` and `writeAt` still dropped an `undefined` bound in `_if`, as another tester found. They now refuse it: see "nor does it widen a line's condition" in `client.test.ts`, which failed without the fix. `"_if": null` stays no condition, since programs write unset keys as null, and [the manual](../../docs/rows.md) says so.

@@ -6,6 +6,7 @@ import type {
   CollectionStatus,
   CreateRequest,
   Fields,
+  Guards,
   MultiSearchRequest,
   MultiSearchResponse,
   Schemas,
@@ -112,9 +113,8 @@ export class Tidemark {
     rows: Write<Row>[],
     idempotencyKey?: string,
   ): Promise<number> {
-    return (
-      await this.#save(collection, "rows", idsOf(rows), rows.map(json).join("\n"), idempotencyKey)
-    ).change;
+    return (await this.#save(collection, "rows", idsOf(rows), linesOf(rows), idempotencyKey))
+      .change;
   }
 
   /** Saves rows with their position in a stream, unless the collection is at or past that. */
@@ -125,7 +125,7 @@ export class Tidemark {
   ): Promise<Schemas["Saved"]> {
     if (!/^[\w.:/-]+$/.test(at.source)) throw badRequest("that is not a valid name for a source");
     const after = at.after === undefined ? "" : `; after=${at.after}`;
-    return this.#save(collection, "rows", idsOf(rows), rows.map(json).join("\n"), undefined, {
+    return this.#save(collection, "rows", idsOf(rows), linesOf(rows), undefined, {
       "tidemark-source": `${at.source}=${at.position}${after}`,
     });
   }
@@ -444,6 +444,11 @@ function idsOf(rows: { id: string }[]): string[] {
   return rows.map((row) => row?.id);
 }
 
+function linesOf(rows: object[]): string {
+  for (const row of rows as Guards[]) requireSet(row?._if ?? []);
+  return rows.map(json).join("\n");
+}
+
 function json(value: unknown): string {
   return stringify(value, badRequest);
 }
@@ -452,11 +457,11 @@ function badRequest(message: string): TidemarkError {
   return new TidemarkError("bad_request", message, false);
 }
 
-/** JSON leaves out a condition that is `undefined`, and a delete would then take more rows. */
+/** JSON leaves out a condition that is `undefined`, and a change would then take more rows. */
 function requireSet(filter: object): void {
   for (const [key, value] of Object.entries(filter)) {
     if (value === undefined && /^(eq|in|gte?|lte?|exists)$/.test(key)) {
-      const why = "Leave it out if the delete is to go without that condition";
+      const why = "Leave it out if the change is to go without that condition";
       throw new TidemarkError("bad_request", `filter: ${key} is undefined. ${why}`, false);
     }
     if (typeof value === "object" && value !== null) requireSet(value);

@@ -332,3 +332,14 @@ test("an unset bound does not widen a delete", async (t) => {
 
   await assert.rejects(client.deleteWhere("a", [{ not: unset }]), /lt is undefined/);
 });
+
+test("nor does it widen a line's condition", async (t) => {
+  const node = await scripted(t, reply(200, { change: 1 }));
+  const client = new Tidemark({ urls: [node.url] });
+  const unset = { field: "price", gte: 1, lt: undefined } as never;
+  const rows = [{ id: "x" }, { id: "y", _delete: true, _if: [unset] }] as never;
+
+  await assert.rejects(client.write("a", rows), /lt is undefined/);
+  await assert.rejects(client.writeAt("a", rows, { source: "s", position: 1 }), /lt is undefined/);
+  assert.equal(await client.write("a", [{ id: "x", lt: undefined, _if: undefined } as never]), 1);
+});
