@@ -961,7 +961,7 @@ A model that wrote none of these compared each with its earlier form. It ran onl
 
 | change | verdict |
 | --- | --- |
-| `MisreadsTest.orByBeingWordsWhereTheRowsHaveNumbers` has three rows above the joined header in two tables, where it had one (0d44f9c6). | **Looser, and it was not listed.** Both earlier inputs now fail: they are read with no refusal. That is the price of importing plain tables with digits in their ids and titles ([CLI-29](bugs/CLI-29.md)). |
+| `MisreadsTest.orByBeingWordsWhereTheRowsHaveNumbers` has three rows above the joined header in two tables, where it had one (0d44f9c6). | **Looser, and it was not listed.** Both earlier inputs now fail: they are read with no refusal. That is the price of importing plain tables with digits in their ids and titles ([CLI-29](bugs/CLI-29.md)). They are back with their earlier assertions, as expected failures, in `soIsOneBelowASingleRowOfNumbers`. |
 | `HeapSharesTest` lets a tail and its drafts' copies take two thirds of the tails' room, where it allowed half (284050dc). | **Looser, and it was not listed.** It follows [SHARE-7](bugs/SHARE-7.md), which no longer counts the first draft. But the bound also rose for the cases with no draft and with eight, which should stay near half. They are back at 50% and 53%. |
 | `CollectionRestoreTest` copies before the drop, under another name (6696a519). | **Narrower**, as its author says. Its assertions are the same, but no time passes between the drop and the commit, and the name is not the dropped one. So it no longer shows that full nodes take a collection back in the order in which an operator works. |
 | `ProcessEngineTest` expects one more crash in each of four cases (fd4bbaa4). | **Looser, by design, and it was not listed.** An open is repeated whole before its bad file is sought ([ENGINE-25](bugs/ENGINE-25.md)). The same file must be blamed, and a sound view must now open at the second try. |

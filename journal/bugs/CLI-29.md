@@ -34,3 +34,5 @@ The rest is a limit, stated in [the manual](../../docs/import.md#what-it-reads).
 **Checked again** by another model, and a part fell. Both rules looked only at the line itself, but the lines around it are evidence too. `ColumnKinds` refuses a line of words across a column that held only numbers, if the next line also has words there, and a number in a column that held only words. That needs no names, so it works in any language: see `aJoinedHeaderIsKnownByTheNumbersThatMoveBelowIt`. Past its first rows, a stream has saved the header as a row by then, and the error says so. The core stands: where the columns keep their kinds, nothing but the names differs from one table.
 
 **Checked a third time,** after a tester got two headers past `ColumnKinds`. It looked only at the next line, so an empty price there hid the move, and so did one title `1984` above. It now takes each column's first value below the line, and the kind that most of its values had. It also refuses a line without digits that has words in every column that always had digits, if it has a column's name, or if those are two and one is a field of numbers in three rows. The ids are usually one of them, so this needs no column to move, and a stream stops before it saves that line. `orByBeingWordsWhereTheRowsHaveNumbers` and two more cases of the test above failed without it. At first any two columns with digits were enough, which refused `nintendo-switch,Nintendo Switch` under `playstation-5,PlayStation 5`: see `digitsInIdsAndTitlesAreNoSignOfAHeader`. The cost is that `hat,Hat,S` under three rows like `A-1,Boot,42` needs `--format csv`. What is left are tables without such columns, where no numbers move.
+
+That narrowing also lost two tables that had been refused, each with a single row above the second header, such as `tuote,koodi,koko` under `oak,42,1`. They are expected failures, in `soIsOneBelowASingleRowOfNumbers`.

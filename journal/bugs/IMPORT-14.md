@@ -10,6 +10,13 @@
 
 **Cost.** A subtotal that has words of its own, or a count as its id, must be taken out of the file.
 
-**What the first fix broke.** It left out a product of the brand Total whose pack of 2 stood below two of 1, and the real total still added up within its tolerance. So a line with an id of its own is never left out: it is a row, or stops the import if it adds up. A line that has words or a count is left out only if no row follows it. A product whose id is the label, that has no words and is a sum by chance, can still pass for a subtotal, with a remark.
+**What the first fix broke.** It left out a product of the brand Total whose pack of 2 stood below two of 1, and the real total still added up within its tolerance. So a line with an id of its own is never left out: it is a row, or stops the import if it adds up. A line that has words or a count is left out only if no row follows it.
 
-**Test.** In `TotalLinesTest`, `aTotalThatHasTheCountOfRowsAsItsIdReplacesNoRow` and `aNamedLabelCountsInAnyColumn`, which failed without the fix.
+**What the second fix broke,** as another tester found. It took `Total,-,1368`, the sum of a filtered sheet, for a product of that brand, and saved it with no remark. A named line that does not add up now stops the import if it is the last, or if its id is only punctuation or a count such as `50 items`. And where ids start at 0, each is the count of the rows above it, so a last product `2,Total,Oil,2` was left out. Such a line now stops the import too. The cost is that these files need `--no-totals` in place of `--total`.
+
+**Test.** In `TotalLinesTest`, `aTotalThatHasTheCountOfRowsAsItsIdReplacesNoRow` and `aNamedLabelCountsInAnyColumn`, which failed without the fix, as did all six cases of `aNamedLineThatCouldBeEitherStopsTheImport`.
+
+**Still open,** each with a test that is expected to fail. No fix was tried, since the same lines are also a valid subtotal or a valid row, and other tests require those readings.
+
+- A product that has the named label and is a sum by chance is left out, with a remark. Its id must be the label, with no words beside it, or the count of the rows, on the last line. See `aRowThatHasTheLabelAndIsASumByChanceStopsTheImport`.
+- A named subtotal that is no sum, has a word such as `all` as its id and has rows below it is saved as a row. See `soDoesANamedSubtotalThatHasAWordAsItsIdAndIsNoSum`.

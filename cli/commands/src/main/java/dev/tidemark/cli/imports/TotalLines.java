@@ -27,6 +27,9 @@ final class TotalLines {
 
   private static final Pattern NOT_LETTERS = Pattern.compile("\\P{L}+");
 
+  /** What a line of totals has in place of an id, such as a dash or 50 items. */
+  private static final Pattern NO_ID = Pattern.compile("[^\\p{L}\\p{N}]+|\\d+ \\p{L}+");
+
   /** Sums with fewer digits than this, such as 5 + 5 = 10, come about by chance. */
   private static final int TELLING_DIGITS = 3;
 
@@ -61,11 +64,17 @@ final class TotalLines {
   private boolean idsHadDigits = true;
   private boolean idsHadOneCase = true;
 
+  /** Whether the last row's id was the count of those above it, as where ids start at 0. */
+  private boolean lastIdCountedRows;
+
   /** The refusal of a line that may be a total, should no row with numbers follow it. */
   private @Nullable ImportException unlessRowsFollow;
 
   /** The refusal of a line that was left out, should a row follow it. */
   private @Nullable ImportException ifRowsFollow;
+
+  /** The refusal of a row that has a named label as a value, should it be the last line. */
+  private @Nullable ImportException ifLast;
 
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
@@ -87,8 +96,16 @@ final class TotalLines {
     String label = labelAt < 0 ? id : cells.get(labelAt).strip();
     Verdict verdict = judge(cells, labelAt);
     int namedAt = namedAt(cells);
+    if (!isFootnote(cells)) {
+      ifLast = null;
+    }
     if (namedAt >= 0) {
       checkNamed(line, cells, namedAt);
+    } else if (hasNamedLabel(cells)) {
+      ifLast = namedCouldBeARow(line);
+      if (NO_ID.matcher(id).matches()) {
+        throw ifLast;
+      }
     }
     if (verdict == Verdict.TOTAL || namedAt >= 0) {
       sums.markSubtotal();
@@ -106,6 +123,7 @@ final class TotalLines {
     } else if (awaitsMoreRows() && !isFootnote(cells)) {
       unlessRowsFollow = null;
     }
+    lastIdCountedRows = countsRows(cells);
     sums.add(cells);
     if (verdict == Verdict.UNCLEAR_IF_LAST) {
       sums.markSubtotal();
@@ -120,7 +138,7 @@ final class TotalLines {
 
   /** Whether {@link #finish} would throw now. */
   boolean awaitsMoreRows() {
-    return unlessRowsFollow != null;
+    return unlessRowsFollow != null || ifLast != null;
   }
 
   /** To be called after the last line. */
@@ -128,11 +146,14 @@ final class TotalLines {
     if (unlessRowsFollow != null) {
       throw unlessRowsFollow;
     }
+    if (ifLast != null) {
+      throw ifLast;
+    }
   }
 
   /** Near the top of a table small sums come about by chance, so a line like a row must be last. */
   private void checkNamed(long line, List<String> cells, int namedAt) {
-    ImportException refusal = couldBeARow(line, "--no-totals in place of --total");
+    ImportException refusal = namedCouldBeARow(line);
     if (!canBeLeftOut(cells, namedAt)) {
       throw refusal;
     }
@@ -155,9 +176,15 @@ final class TotalLines {
     return -1;
   }
 
+  private boolean hasNamedLabel(List<String> cells) {
+    return !options.totals.isEmpty()
+        && cells.stream().anyMatch(cell -> options.totals.contains(cell.strip()));
+  }
+
   private boolean canBeLeftOut(List<String> cells, int labelAt) {
     return isEmpty(cells, idAt)
         || (!hasOwnId(cells, labelAt)
+            && !(lastIdCountedRows && countsRows(cells))
             && !saysHowItApplies(cells)
             && signsOf(cells, labelAt).addUp());
   }
@@ -271,6 +298,10 @@ final class TotalLines {
         line,
         "this could be a line of totals or a row. Pass --total %s to leave it out, or --no-totals if it is a row"
             .formatted(Checks.quote(label)));
+  }
+
+  private static ImportException namedCouldBeARow(long line) {
+    return couldBeARow(line, "--no-totals in place of --total");
   }
 
   private static ImportException couldBeARow(long line, String flag) {

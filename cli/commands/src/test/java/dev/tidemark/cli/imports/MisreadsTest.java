@@ -488,6 +488,20 @@ class MisreadsTest extends FilesTest {
         .hasMessageContaining("another file");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,brand,size/A-1,Oak,Elm,4/nummer,marke,titel,weite/B-1,Elm,Ash,5",
+        "id,size,code/oak,42,1/tuote,koodi,koko/ash,2,38"
+      })
+  @KnownBug(id = "CLI-29", fails = "Expecting code to raise a throwable")
+  void soIsOneBelowASingleRowOfNumbers(String table) throws IOException {
+    String file = table.replace('/', '\n');
+
+    assertThatThrownBy(() -> read(file)).hasMessageContainingAll("line 3", "another file");
+    assertThat(read(file, "--format=CSV")).hasSize(3);
+  }
+
   @Test
   void aJoinedFileWithTheSameHeaderGoesOn() throws IOException {
     assertThat(read("\uFEFFid,t\na,x\n\uFEFFid,t\nb,y\n")).hasSize(2);

@@ -172,6 +172,46 @@ class TotalLinesTest extends FilesTest {
         .containsExactly("a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,-,77",
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77",
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77/Printed on Monday,,",
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,-,77/Elm,c,1",
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,2 items,77/Elm,c,1",
+        "id,brand,title,stock/0,Shell,Oil,1/1,Elf,Oil,1/2,Total,Oil,2"
+      })
+  void aNamedLineThatCouldBeEitherStopsTheImport(String table) {
+    assertThatThrownBy(() -> ids(table, "--total=Total"))
+        .hasMessageContainingAll("line 4", "could be a row", "--no-totals");
+  }
+
+  @Test
+  void aRowThatHasTheLabelAsAValueIsKeptAmongOthers() throws IOException {
+    assertThat(ids("brand,id,stock/Total,a,4/Total,b,7/Shell,c,1", "--total=Total"))
+        .containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,stock/Advil,4/Bayer,5/Total,9/Zinc,1",
+        "id,brand,title,stock/7,Shell,Oil,1/8,Elf,Oil,1/2,Total,Oil,2"
+      })
+  @KnownBug(id = "IMPORT-14", fails = "Expecting code to raise a throwable")
+  void aRowThatHasTheLabelAndIsASumByChanceStopsTheImport(String table) {
+    assertThatThrownBy(() -> ids(table, "--total=Total")).hasMessageContaining("could be a row");
+  }
+
+  @Test
+  @KnownBug(id = "IMPORT-14", fails = "Expecting code to raise a throwable")
+  void soDoesANamedSubtotalThatHasAWordAsItsIdAndIsNoSum() {
+    String table = "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77/Elm,c,1";
+
+    assertThatThrownBy(() -> ids(table, "--total=Total")).hasMessageContaining("could be a row");
+  }
+
   @Test
   void aNamedLabelCountsInAnyColumn() throws IOException {
     assertThat(ids("id,title,stock/7,Oak,4/8,Ash,5/2,Semua,9", "--total=Semua")).hasSize(2);
