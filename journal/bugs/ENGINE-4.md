@@ -28,3 +28,5 @@ A second model built that last option, and ran it on real nodes: a query that wa
 **Tests.** `OwnEngineTest.aQueryThatKillsEnginesStopsBeingRunHoweverOftenItIsSent` counted 12 ends without the fix, and allows 4, since the news is not awaited. With the news it counted 2 in each of three runs. `aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs` got "is being replaced" for three minutes. `aQueryThatKillsOneEngineLeavesTheOtherCopyAlone` is expected to fail. `SuspectsTest` has the news, and `EnginePlacementTest` the placement, which failed without the fix.
 
 **Cost.** After an end, each query that was open runs once with no other beside it.
+
+A later tester retried a hanging query on real nodes with three copies. It still hung each copy's engine twice, in two runs of two. That was not traced.
