@@ -23,4 +23,15 @@ The same command then ran 367849ef and aea62565 in turn. Each commit's first run
 | search, median | 104, 3.4, 3.1 | 6.1, 3.2, 2.9 |
 | search, p99 | 893, 20.6, 16.0 | 61.7, 15.7, 15.0 |
 
+A third time it ran 367849ef and 323338d7, on an idle machine. Every guard passed.
+
+| ms, in each run | 367849ef | 323338d7 |
+| --- | --- | --- |
+| save, median | 5.4, 5.9, 5.3 | 5.6, 5.3, 5.5 |
+| save, p99 | 18.2, 18.0, 16.8 | 17.4, 16.8, 17.4 |
+| save, slowest | 43, 47, 39 | 59, 47, 46 |
+| freshness, p99 | 35.1, 33.0, 30.8 | 34.0, 29.7, 32.0 |
+| search, median | 2.9, 3.0, 2.8 | 2.8, 2.6, 2.7 |
+| search, p99 | 14.3, 14.8, 13.6 | 13.6, 12.6, 13.1 |
+
 This workload has no import, delete by filter, phrase, restore or own engine. Their fixes do cost more, as each file in [`bugs`](bugs) says, and were not timed in this way.
