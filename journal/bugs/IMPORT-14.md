@@ -6,7 +6,7 @@
 
 **Cause.** `--total` was compared only with the id, unless the line was suspect already. And any word beside the label, such as a currency, cleared the line.
 
-**Fix.** `--total` names a label in any column, and such a line [must add up](IMPORT-12.md). Without the flag, the import stops at a line that starts with a known label and has only sums or means, or that has the count of rows as its id and sums of three digits.
+**The first fix.** `--total` names a label in any column, and such a line [must add up](IMPORT-12.md). Without the flag, the import stops at a line that starts with a known label and has only sums or means, or that has the count of rows as its id and sums of three digits.
 
 **Cost.** A subtotal that has words of its own, or a count as its id, must be taken out of the file.
 
@@ -16,7 +16,19 @@
 
 **Test.** In `TotalLinesTest`, `aTotalThatHasTheCountOfRowsAsItsIdReplacesNoRow` and `aNamedLabelCountsInAnyColumn`, which failed without the fix, as did all six cases of `aNamedLineThatCouldBeEitherStopsTheImport`.
 
-**Still open,** each with a test that is expected to fail. No fix was tried, since the same lines are also a valid subtotal or a valid row, and other tests require those readings.
+## The rule that replaced those fixes
 
-- A product that has the named label and is a sum by chance is left out, with a remark. Its id must be the label, with no words beside it, or the count of the rows, on the last line. See `aRowThatHasTheLabelAndIsASumByChanceStopsTheImport`.
-- A named subtotal that is no sum, has a word such as `all` as its id and has rows below it is saved as a row. See `soDoesANamedSubtotalThatHasAWordAsItsIdAndIsNoSum`.
+**What they left.** A product that had the named label and was a sum by chance was left out, as in `Advil,4`, `Bayer,5`, `Total,9`, `Zinc,1`. A subtotal such as `Total,all,77`, which is no sum, was saved as a row. Each fix had guessed between two readings of the same bytes.
+
+**Fix.** `--total` leaves out a line that has an id only if that id is the label, it adds up, and it ends its table. Every other line that has an id and the label stops the import. So does a line whose label comes again before the next row, since a product may stand just above the real total. The rules for counts, dashes and brands are gone.
+
+| also weighed | why not |
+| --- | --- |
+| Leave out a subtotal if the last total adds up without it. | A small product hides within that total's tolerance, and a stream would have to hold back all the rows between. |
+| Keep a line whose id looks like the others. | `all` looks like `oak`. |
+
+**Cost.** Subtotals that have an id, and totals that have a count as their id, must be taken out of the file. So must a total that has an id, if a row has its label as a value, such as a brand.
+
+A last line that has the named id and adds up is left out even if it was meant as a product. The flag says exactly that such a line is a total, and without the flag the import stops there.
+
+**Test.** `TotalLinesTest.aNamedLineThatCouldBeEitherStopsTheImport` has the three cases that were expected to fail, and three new ones. All six failed without the fix. Four tests that required one of the two readings now require the refusal, and the brand's rows must import whole in the way that it recommends.

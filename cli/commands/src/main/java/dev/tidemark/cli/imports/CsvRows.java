@@ -113,7 +113,11 @@ final class CsvRows implements RowReader {
 
   private @Nullable RawRow read() throws IOException {
     while (records.next() instanceof Records.Cells(long line, List<String> cells)) {
-      if (!any(cells, cell -> !cell.isBlank()) || repeatsHeader(line, cells)) {
+      if (!any(cells, cell -> !cell.isBlank())) {
+        continue;
+      }
+      if (repeatsHeader(line, cells)) {
+        totals.startTable();
         continue;
       }
       if (!totals.isTotal(line, cells)) {

@@ -108,8 +108,7 @@ public final class ReadOptions {
   @Option(
       names = "--total",
       paramLabel = "LABEL",
-      description =
-          "Leave out a table's lines of totals that have this label, such as Total, and add up.")
+      description = "Leave out a table's last line if it has this id, such as Total, and adds up.")
   List<String> totals = new ArrayList<>();
 
   @Option(

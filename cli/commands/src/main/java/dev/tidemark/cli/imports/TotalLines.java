@@ -1,18 +1,21 @@
 package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.Checks;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a spreadsheet's lines of totals from its rows. A product can be called Total or Soma, and a
  * stock can be the sum of those above it by chance. So a line that has an id is left out only if
- * {@code --total} names it and its numbers add up. If only one of these holds, the import stops.
- * See {@code TotalLinesTest}.
+ * {@code --total} names that id, its numbers add up and it ends its table. At any other line that
+ * has an id and a named label, the import stops. See {@code TotalLinesTest}.
  */
 final class TotalLines {
   private static final Set<String> LABELS =
@@ -26,9 +29,6 @@ final class TotalLines {
               .split("[,\n]"));
 
   private static final Pattern NOT_LETTERS = Pattern.compile("\\P{L}+");
-
-  /** What a line of totals has in place of an id, such as a dash or 50 items. */
-  private static final Pattern NO_ID = Pattern.compile("[^\\p{L}\\p{N}]+|\\d+ \\p{L}+");
 
   /** Sums with fewer digits than this, such as 5 + 5 = 10, come about by chance. */
   private static final int TELLING_DIGITS = 3;
@@ -56,6 +56,8 @@ final class TotalLines {
     }
   }
 
+  private record Total(long line, List<String> cells) {}
+
   private final ReadOptions options;
   private final List<String> columns;
   private final int idAt;
@@ -64,17 +66,11 @@ final class TotalLines {
   private boolean idsHadDigits = true;
   private boolean idsHadOneCase = true;
 
-  /** Whether the last row's id was the count of those above it, as where ids start at 0. */
-  private boolean lastIdCountedRows;
-
   /** The refusal of a line that may be a total, should no row with numbers follow it. */
   private @Nullable ImportException unlessRowsFollow;
 
-  /** The refusal of a line that was left out, should a row follow it. */
-  private @Nullable ImportException ifRowsFollow;
-
-  /** The refusal of a row that has a named label as a value, should it be the last line. */
-  private @Nullable ImportException ifLast;
+  /** The lines that were left out since the last row or header, by their labels. */
+  private final Map<String, Total> justAbove = new LinkedHashMap<>();
 
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
@@ -96,24 +92,20 @@ final class TotalLines {
     String label = labelAt < 0 ? id : cells.get(labelAt).strip();
     Verdict verdict = judge(cells, labelAt);
     int namedAt = namedAt(cells);
-    if (!isFootnote(cells)) {
-      ifLast = null;
-    }
-    if (namedAt >= 0) {
-      checkNamed(line, cells, namedAt);
-    } else if (hasNamedLabel(cells)) {
-      ifLast = namedCouldBeARow(line);
-      if (NO_ID.matcher(id).matches()) {
-        throw ifLast;
-      }
+    if (namedAt >= 0 && !canBeLeftOut(cells, namedAt)) {
+      throw namedCouldBeARow(line);
     }
     if (verdict == Verdict.TOTAL || namedAt >= 0) {
+      Total twin =
+          justAbove.put(namedAt < 0 ? label : cells.get(namedAt).strip(), new Total(line, cells));
+      if (twin != null) {
+        requireNoId(twin);
+      }
       sums.markSubtotal();
       return true;
     }
-    if (ifRowsFollow != null && !isFootnote(cells)) {
-      throw ifRowsFollow;
-    }
+    justAbove.values().forEach(total -> checkRowBelow(total, line, cells));
+    justAbove.clear();
     if (verdict != Verdict.ROW && !options.noTotals) {
       unlessRowsFollow =
           canBeLeftOut(cells, labelAt) ? refusal(line, label) : couldBeARow(line, "--no-totals");
@@ -123,7 +115,6 @@ final class TotalLines {
     } else if (awaitsMoreRows() && !isFootnote(cells)) {
       unlessRowsFollow = null;
     }
-    lastIdCountedRows = countsRows(cells);
     sums.add(cells);
     if (verdict == Verdict.UNCLEAR_IF_LAST) {
       sums.markSubtotal();
@@ -136,9 +127,14 @@ final class TotalLines {
     return false;
   }
 
+  /** To be called where the header is repeated, so that each joined table may end in totals. */
+  void startTable() {
+    justAbove.clear();
+  }
+
   /** Whether {@link #finish} would throw now. */
   boolean awaitsMoreRows() {
-    return unlessRowsFollow != null || ifLast != null;
+    return unlessRowsFollow != null;
   }
 
   /** To be called after the last line. */
@@ -146,51 +142,41 @@ final class TotalLines {
     if (unlessRowsFollow != null) {
       throw unlessRowsFollow;
     }
-    if (ifLast != null) {
-      throw ifLast;
+  }
+
+  private void checkRowBelow(Total total, long line, List<String> cells) {
+    if (IntStream.range(0, Math.min(cells.size(), total.cells.size()))
+        .noneMatch(at -> at != idAt && hasDigit(total.cells.get(at)) && hasDigit(cells.get(at)))) {
+      throw new ImportException(
+          line,
+          "this could be a note below the totals of line %d, or a row. Take any totals and notes out of the input"
+              .formatted(total.line));
+    }
+    requireNoId(total);
+  }
+
+  /** A line that does not end its table may be a row that is a sum by chance. */
+  private void requireNoId(Total total) {
+    if (!isEmpty(total.cells, idAt)) {
+      throw namedCouldBeARow(total.line);
     }
   }
 
-  /** Near the top of a table small sums come about by chance, so a line like a row must be last. */
-  private void checkNamed(long line, List<String> cells, int namedAt) {
-    ImportException refusal = namedCouldBeARow(line);
-    if (!canBeLeftOut(cells, namedAt)) {
-      throw refusal;
-    }
-    if (!isEmpty(cells, idAt) && (namedAt != idAt || signsOf(cells, namedAt).hasWords())) {
-      ifRowsFollow = refusal;
-    }
-  }
-
-  /**
-   * The first cell that has a label of {@code --total}, or -1. In a line that has an id of its own
-   * and does not add up, that is a value such as a brand.
-   */
+  /** The first cell that has a label of {@code --total}, or -1. */
   private int namedAt(List<String> cells) {
     for (int at = 0; at < cells.size() && !options.totals.isEmpty(); at++) {
-      if (options.totals.contains(cells.get(at).strip())
-          && (!hasOwnId(cells, at) || signsOf(cells, at).addUp())) {
+      if (options.totals.contains(cells.get(at).strip())) {
         return at;
       }
     }
     return -1;
   }
 
-  private boolean hasNamedLabel(List<String> cells) {
-    return !options.totals.isEmpty()
-        && cells.stream().anyMatch(cell -> options.totals.contains(cell.strip()));
-  }
-
   private boolean canBeLeftOut(List<String> cells, int labelAt) {
     return isEmpty(cells, idAt)
-        || (!hasOwnId(cells, labelAt)
-            && !(lastIdCountedRows && countsRows(cells))
+        || ((labelAt < 0 || cells.get(labelAt).strip().equals(cells.get(idAt).strip()))
             && !saysHowItApplies(cells)
             && signsOf(cells, labelAt).addUp());
-  }
-
-  private boolean hasOwnId(List<String> cells, int labelAt) {
-    return labelAt >= 0 && labelAt != idAt && !isEmpty(cells, idAt) && !countsRows(cells);
   }
 
   private boolean countsRows(List<String> cells) {
@@ -307,7 +293,7 @@ final class TotalLines {
   private static ImportException couldBeARow(long line, String flag) {
     return new ImportException(
         line,
-        "this has the label of a line of totals, but could be a row. Take any totals out of the input, and pass "
+        "this has the label of a line of totals, but could be a row. Take any totals and notes out of the input, and pass "
             + flag);
   }
 

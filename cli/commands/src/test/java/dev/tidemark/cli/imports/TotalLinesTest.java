@@ -158,18 +158,23 @@ class TotalLinesTest extends FilesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Total,3,60.75,EUR", "Total,3,20.25,", "Jumlah,3,60.75,"})
-  void aTotalThatHasTheCountOfRowsAsItsIdReplacesNoRow(String total) throws IOException {
+  void aTotalThatHasTheCountOfRowsAsItsIdReplacesNoRow(String total) {
     String table = "name,id,price,currency/Oak,1,10.25,EUR/Ash,2,20.50,EUR/Elm,3,30,EUR/" + total;
     String label = total.substring(0, total.indexOf(','));
 
-    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 5", "--total", label);
-    assertThat(ids(table, "--total=" + label)).containsExactly("1", "2", "3");
+    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 5", "could be a row");
+    assertThatThrownBy(() -> ids(table, "--total=" + label))
+        .hasMessageContainingAll("line 5", "could be a row");
   }
 
   @Test
   void aLabelLeavesOutNoRowThatHasItAsAValue() throws IOException {
-    assertThat(ids("brand,id,stock/Shell,a,4/Total,b,5/Total,2,9", "--total=Total"))
-        .containsExactly("a", "b");
+    String table = "brand,id,stock/Shell,a,4/Total,b,5/Total,c,2/Elf,d,1/Total,,12";
+
+    assertThatThrownBy(() -> ids(table, "--total=Total"))
+        .hasMessageContainingAll("line 3", "could be a row", "--no-totals in place of --total");
+    assertThat(ids(table, "--no-totals")).containsExactly("a", "b", "c", "d");
+    assertThat(ids(table)).containsExactly("a", "b", "c", "d");
   }
 
   @ParameterizedTest
@@ -180,7 +185,13 @@ class TotalLinesTest extends FilesTest {
         "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77/Printed on Monday,,",
         "title,id,stock/Oak,a,4/Ash,b,5/Total,-,77/Elm,c,1",
         "title,id,stock/Oak,a,4/Ash,b,5/Total,2 items,77/Elm,c,1",
-        "id,brand,title,stock/0,Shell,Oil,1/1,Elf,Oil,1/2,Total,Oil,2"
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77/Elm,c,1",
+        "id,brand,title,stock/0,Shell,Oil,1/1,Elf,Oil,1/2,Total,Oil,2",
+        "id,brand,title,stock/7,Shell,Oil,1/8,Elf,Oil,1/2,Total,Oil,2",
+        "id,stock/Advil,4/Bayer,5/Total,9/Zinc,1",
+        "id,stock/Advil,1/Bayer,1/Total,2/Zinc,9000/Total,9004",
+        "id,pack,stock/Advil,1,4000/Bayer,1,5000/Total,2,1/Total,4,9001",
+        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9/,Total,18"
       })
   void aNamedLineThatCouldBeEitherStopsTheImport(String table) {
     assertThatThrownBy(() -> ids(table, "--total=Total"))
@@ -188,33 +199,35 @@ class TotalLinesTest extends FilesTest {
   }
 
   @Test
-  void aRowThatHasTheLabelAsAValueIsKeptAmongOthers() throws IOException {
-    assertThat(ids("brand,id,stock/Total,a,4/Total,b,7/Shell,c,1", "--total=Total"))
-        .containsExactly("a", "b", "c");
+  void aNamedLabelCountsInAnyColumn() throws IOException {
+    assertThat(ids("id,title,stock/7,Oak,4/8,Ash,5/,Semua,9", "--total=Semua")).hasSize(2);
+    assertThatThrownBy(() -> ids("id,title,stock/7,Oak,4/8,Ash,5/2,Semua,9", "--total=Semua"))
+        .hasMessageContainingAll("line 4", "could be a row");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,stock/Advil,4/Bayer,5/Total,9/Zinc,1",
-        "id,brand,title,stock/7,Shell,Oil,1/8,Elf,Oil,1/2,Total,Oil,2"
+        "Total,,9/Printed on Monday,,",
+        "Total,,9/,,/Source: the warehouse,,",
+        ",Total,9/Printed on Monday,,",
+        ",Total,9/Printed on,3 May,",
+        ",Total,9/Chairs,,/c,Elm,1"
       })
-  @KnownBug(id = "IMPORT-14", fails = "Expecting code to raise a throwable")
-  void aRowThatHasTheLabelAndIsASumByChanceStopsTheImport(String table) {
-    assertThatThrownBy(() -> ids(table, "--total=Total")).hasMessageContaining("could be a row");
+  void aNoteBelowATotalIsNoRow(String end) {
+    String table = "id,title,stock/a,Oak,4/b,Ash,5/" + end;
+    String line = end.contains("/,,/") ? "line 6" : "line 5";
+
+    for (String mode : List.of("--id=id", "--upsert", "--no-totals")) {
+      assertThatThrownBy(() -> ids(table, mode, "--total=Total"))
+          .hasMessageContainingAll(line, "could be a note", "out of the input");
+    }
   }
 
   @Test
-  @KnownBug(id = "IMPORT-14", fails = "Expecting code to raise a throwable")
-  void soDoesANamedSubtotalThatHasAWordAsItsIdAndIsNoSum() {
-    String table = "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77/Elm,c,1";
-
-    assertThatThrownBy(() -> ids(table, "--total=Total")).hasMessageContaining("could be a row");
-  }
-
-  @Test
-  void aNamedLabelCountsInAnyColumn() throws IOException {
-    assertThat(ids("id,title,stock/7,Oak,4/8,Ash,5/2,Semua,9", "--total=Semua")).hasSize(2);
+  void rowsMayFollowASubtotalThatHasNoId() throws IOException {
+    assertThat(ids("id,title,stock/a,Oak,4/b,Ash,5/,Total,9/c,Elm,1/d,Fir,2/,Total,3"))
+        .containsExactly("a", "b", "c", "d");
   }
 
   @Test
