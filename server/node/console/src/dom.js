@@ -2,6 +2,8 @@
 
 const SVG_TAGS = new Set(["svg", "rect", "polyline"]);
 
+const CONTROLS = ":is(a, button)";
+
 /**
  * Makes an element. A string child is always text, never markup.
  *
@@ -19,24 +21,48 @@ export function h(tag, attributes = {}, ...children) {
 }
 
 /**
- * Makes `parent` show `wanted`, touching only what differs, so that focus, selection, scrolling
- * and a click under way all survive a refresh.
+ * Makes `parent` show `wanted`, touching only what differs, so that focus, selection and scrolling
+ * survive a refresh. A link or button is never turned into one that opens something else, since
+ * the operator may be about to press it (console.test.js).
  *
  * @param {Element} parent
  * @param {Node[]} wanted
  */
 export function show(parent, wanted) {
+  const focused = document.activeElement;
+  update(parent, wanted);
+  if (!focused || focused.isConnected) return;
+  const moved = [...parent.querySelectorAll(CONTROLS)].find((each) => opensSame(each, focused));
+  if (moved instanceof HTMLElement) moved.focus({ preventScroll: true });
+}
+
+/** Nothing may be redrawn during a click, or its end falls on another element than its start. */
+export async function clickEnded() {
+  while (document.querySelector(`${CONTROLS}:active:hover`))
+    await new Promise(requestAnimationFrame);
+}
+
+/** @type {(a: Element, b: Element) => boolean} */
+const opensSame = (a, b) =>
+  a.tagName === b.tagName &&
+  ["href", "data-trace"].every((name) => a.getAttribute(name) === b.getAttribute(name));
+
+/**
+ * @param {Element} parent
+ * @param {Node[]} wanted
+ */
+function update(parent, wanted) {
   const present = [...parent.childNodes];
   present.slice(wanted.length).forEach((surplus) => surplus.remove());
   wanted.forEach((node, index) => {
     const old = present[index];
     if (!old) parent.append(node);
     else if (old.isEqualNode(node)) return;
-    else if (old instanceof Element && node instanceof Element && old.tagName === node.tagName) {
+    else if (old instanceof Element && node instanceof Element && opensSame(old, node)) {
       for (const name of old.getAttributeNames())
         if (!node.hasAttribute(name)) old.removeAttribute(name);
       for (const { name, value } of node.attributes) old.setAttribute(name, value);
-      show(old, [...node.childNodes]);
+      update(old, [...node.childNodes]);
     } else old.replaceWith(node);
   });
 }

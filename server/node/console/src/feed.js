@@ -1,3 +1,5 @@
+import { clickEnded } from "./dom.js";
+
 /** Longer than any of the node's own limits, or its reason is lost (unknown.test.js). */
 const TIMEOUT_MS = 12_000;
 
@@ -91,5 +93,7 @@ export async function ask(path, body) {
   } catch {
     const message = `the node at ${location.host} does not answer, though others may`;
     return { error: { code: NO_ANSWER, message, retryable: true } };
+  } finally {
+    await clickEnded();
   }
 }

@@ -86,8 +86,12 @@ test("a long keeps every digit", async (t) => {
   await page.getByRole("cell", { name: "1234567890123456789" }).waitFor();
 });
 
-test("the chosen collection stays when another becomes more urgent", async (t) => {
-  await Promise.all([fill("one"), fill("two")]);
+/**
+ * A page that lists two collections, and a call that has them change places.
+ *
+ * @param {import("node:test").TestContext} t
+ */
+async function reordering(t) {
   const [sample] = await client.collections();
   let order = ["one", "two"];
   const page = await strictPage(t, browser, url);
@@ -102,10 +106,35 @@ test("the chosen collection stays when another becomes more urgent", async (t) =
   });
   await page.goto("/");
   await page.getByRole("heading", { name: "one", exact: true }).waitFor();
-  order = ["two", "one"];
+  return { page, swap: () => void (order = order.toReversed()) };
+}
+
+test("the chosen collection stays when another becomes more urgent", async (t) => {
+  await Promise.all([fill("one"), fill("two")]);
+  const { page, swap } = await reordering(t);
+  swap();
   await page.locator("#collections tbody tr:first-child", { hasText: "two" }).waitFor();
   assert.equal(await page.locator("tr.chosen a").innerText(), "one");
   await page.waitForResponse("**/v1/collections/one");
+});
+
+test("a click opens the link that was pressed, though the list changes meanwhile", async (t) => {
+  const { page, swap } = await reordering(t);
+  await page.exposeFunction("swap", swap);
+  await page.evaluate('addEventListener("mousedown", () => swap(), { once: true })');
+  // The list is read every second.
+  await page.locator("#collections").getByRole("link", { name: "two" }).click({ delay: 2500 });
+  assert.equal(await page.evaluate(() => location.hash), "#two");
+  await page.locator("#collections tbody tr:first-child", { hasText: "two" }).waitFor();
+});
+
+test("the focus follows its link when the list changes", async (t) => {
+  const { page, swap } = await reordering(t);
+  await page.locator("#collections").getByRole("link", { name: "two" }).focus();
+  swap();
+  await page.locator("#collections tbody tr:first-child", { hasText: "two" }).waitFor();
+  await page.keyboard.press("Enter");
+  assert.equal(await page.evaluate(() => location.hash), "#two");
 });
 
 test("a page from another origin cannot write", async (t) => {
