@@ -920,12 +920,12 @@ A model that wrote none of these read them, and ran no earlier form. Another mod
 | `WriteOrderTest.aCallWhoseTurnNeverComesTimesOutUnsent` (fe051724) | **Looser.** A blocking call had to time out behind a write that never ends. In the new form that write ended first. The earlier form would have hung, since the wait had lost its timer. | Mended in 0d44f9c6, with the timer. Both forms are tested. |
 | `LastBackupTest` | Stricter about when a move is refused, but **narrower**. It called `requireMovable` itself, so no test failed if `takeAndDrop` lost that call. | Mended in ca9d0e04. |
 | `TotalLinesTest.aLabelLeavesOutNoRowThatHasItAsAValue` was removed (fedbe211). | **Looser.** Its table with a brand Total was refused, and such a row was dropped if it added up by chance ([IMPORT-14](bugs/IMPORT-14.md)). | Mended in 0d44f9c6, with the product. |
-| `ArchiveFaultsTest.readUpToAGap` | The checks of the state are the same. But it **accepts the refusal at any time**, without asking whether the run made a gap there, and does not require it either. | Mostly mended in a321df9b: a refusal needs a later entry in the run that is no mere skip. It is still not required. |
+| `ArchiveFaultsTest.readUpToAGap` | The checks of the state are the same. But it **accepts the refusal at any time**, without asking whether the run made a gap there, and does not require it either. | Mostly mended in a321df9b: a refusal needs a later entry in the run that is no mere skip. It is [now required](#a-reading-of-the-changes-from-there-to-b71fb4f3) too. |
 | `KeywordQueryTest` no longer asks a copy of one shard past the limit. | **Looser, by design** ([FIND-10](bugs/FIND-10.md)): a refusal now depends on the placement. Its other changes are stricter. | Partly mended in 0d44f9c6: a copy whose one shard is itself past the limit must refuse. |
 | `StartCheckTest.aDamagedArchiveStillShowsTheLoss` | Stricter in its checks, but the snapshot is overwritten and not removed. So the case **no longer covers a missing snapshot**. | Mended in a321df9b. |
 | `EpochsTest.aRestoredCollectionLeavesSuchAKeyBehind` | **Removed with the behaviour.** `MovedNameTest` covers how long moved keys last. | It needs no mend. |
-| `OlderDraftsTest.aBlockedOneIsPublishedByDiscarding` | It is no longer an expected failure, and checks more. But its history changed and it finalizes first, so **it does not show that the earlier case passes** before the upgrade is finalized. | Not mended. |
-| `BegunBeforeABreakTest` | Stricter, with six kinds of change for two. But only one new case covers a restore below level 2. | Not mended. |
+| `OlderDraftsTest.aBlockedOneIsPublishedByDiscarding` | It is no longer an expected failure, and checks more. But its history changed and it finalizes first, so **it does not show that the earlier case passes** before the upgrade is finalized. | Mended [below](#a-reading-of-the-changes-from-there-to-b71fb4f3). |
+| `BegunBeforeABreakTest` | Stricter, with six kinds of change for two. But only one new case covers a restore below level 2. | Mended [below](#a-reading-of-the-changes-from-there-to-b71fb4f3). |
 | `TotalLinesTest`'s expected failure of CLI-38 has `jumlah` for `Jumlah`. | Fair: the earlier input is now a passing case. | It needs no mend. |
 
 ### As strict, or stricter
@@ -971,3 +971,40 @@ A model that wrote none of these compared each with its earlier form. It ran onl
 | `RoomCheckTest` (284050dc), `TailRoomTest` (93337560), `PatchesBehindRewritesTest` (75fe5928), and `RequestsTest`, `KeywordQueryTest` and `client.test.ts` (0d44f9c6) | They only add cases. |
 
 The other changes add cases, or follow a signature or the lint.
+
+## A reading of the changes from there to b71fb4f3
+
+A model that wrote none of these compared each with its earlier form.
+
+| change | verdict |
+| --- | --- |
+| `HeapSharesTest` has a bound for each number of drafts (323338d7). | Stricter than the form just before, and as strict as the first with no draft. It is **still looser** than the first with one draft (67% for 50%) and with eight (53%). Both follow from [SHARE-7](bugs/SHARE-7.md), which does not count the first draft. |
+| `CollectionRestoreTest` has the operator's order as an expected failure (7dec90e4). | The older case is the same: only its set-up moved. The new one shows [RESTORE-31](bugs/RESTORE-31.md), but is **narrower** than the form before 6696a519. It has one copy, does not check the status, and with `race = true` passes with that refusal or without it. |
+| `MisreadsTest`, `TotalLinesTest`, `MovedNameTest`, `WakeRoomTest`, `ArchiveTest`, `StartCheckTest`, `BackupLocationTest`, `ClusterNameTest` | They only add cases. |
+
+That reader then added checks to four tests that were listed above. No seed, workload or limit changed.
+
+| test | now |
+| --- | --- |
+| `ArchiveFaultsTest` | It requires the refusal of a gap within a history. With a note in its place, 17 of the 40 seeds fail. A gap at the end of an earlier history gets only a note, by design. |
+| `BegunBeforeABreakTest` | Its cases run through both kinds of restore below level 2 again, but for the two that need new segment ids. |
+| `OlderDraftsTest` | The earlier history is back. Its publish is refused until the upgrade is finalized, and then succeeds. |
+| `ProcessEngineTest` | A bad rows file at position 3 is back. The extra crash stays, since it is the price of [ENGINE-25](bugs/ENGINE-25.md), and the count is exact. |
+
+### Tests that had not been seen to fail
+
+Each of these parts of a fix was taken out alone, and the named test then failed.
+
+| bug | taken out | test |
+| --- | --- | --- |
+| [ROW-37](bugs/ROW-37.md) | The use of `UnmarkedSeals`, and its need for level 2 | `OlderDraftsTest` |
+| [CLIENT-20](bugs/CLIENT-20.md) | The mixing of origins, the need for a cell to have joined, and the check of whose place it took | `ClusterNameTest` |
+| | A copy's number | `RegistrarTest` |
+| | The list of replaced clusters, and the look at running first cells | `BackupTest` |
+| [WAKE-9](bugs/WAKE-9.md) | The planner's use of the flag | `WakeRoomTest` |
+| | Each of the two places where a worker sets it | `ExternalChangeTest` |
+| [RESTORE-26](bugs/RESTORE-26.md) | The awaited nodes, and the rule for a waiting change | `UnweighedTest` |
+| [FIND-17](bugs/FIND-17.md) | The check, and its use in `_if` | `RequestsTest` |
+| | Its use by a node, and by a worker | `BatchSplitterTest`, in a new case |
+
+RESTORE-26's test calls `RestoreRoom` itself, so it does not show that `ArchiveRecovery` passes it the archive's nodes.

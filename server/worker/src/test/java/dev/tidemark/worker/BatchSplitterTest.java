@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.RowParser;
+import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.CollectionSpec;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,18 @@ class BatchSplitterTest {
   void aBadLineIsNumberedWithinTheWholeBody() {
     byte[] body = (ROWS + "oops\n" + ROWS).getBytes(UTF_8);
     assertThatThrownBy(() -> BatchSplitter.parse(SPEC, body)).hasMessageStartingWith("line 20001:");
+  }
+
+  @Test
+  void aNullConditionIsRefusedAsItIsInASmallWrite() {
+    byte[] body =
+        "{'id':'a','_delete':true,'_if':[{'field':'price','gte':1,'lt':null}]}"
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+
+    assertThatThrownBy(() -> BatchSplitter.parse(SPEC, body)).hasMessageContaining("lt is null");
+    assertThatThrownBy(() -> TailRows.check(Engine.configured(), SPEC, body))
+        .hasMessageContaining("lt is null");
   }
 
   @Test

@@ -47,6 +47,8 @@ class BegunBeforeABreakTest {
   enum Break {
     BACKUP,
     ARCHIVE,
+    BACKUP_BELOW_LEVEL_TWO,
+    ARCHIVE_BELOW_LEVEL_TWO,
     FORCED,
     OLD_DISKS
   }
@@ -114,7 +116,7 @@ class BegunBeforeABreakTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(names = {"BACKUP", "ARCHIVE", "FORCED"})
   void norIsAnOwnEnginesChangeOfOlderSegmentsHoweverLateItsFilesAre(Break kind) {
     long listed = fillOwn();
     goBack(kind, rig.log.image());
@@ -129,7 +131,7 @@ class BegunBeforeABreakTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(names = {"BACKUP", "ARCHIVE", "FORCED"})
   void itsChangesThatWaitedAreServedUnderTheNewIds(Break kind) {
     long first = fillOwn();
     IntStream.range(0, 3).forEach(_ -> rig.write(OWN, MB));
@@ -151,11 +153,12 @@ class BegunBeforeABreakTest {
         .isEqualTo(saved.stream().map(Piece::content).toList());
   }
 
-  @Test
-  void belowLevelTwoItsChangesAreDatedByTheirFilesOrWait() {
+  @ParameterizedTest
+  @EnumSource(names = {"BACKUP_BELOW_LEVEL_TWO", "ARCHIVE_BELOW_LEVEL_TWO"})
+  void belowLevelTwoItsChangesAreDatedByTheirFilesOrWait(Break kind) {
     long listed = fillOwn();
     List<Change> changes = changesOf(listed);
-    lead(new Catalog(Restore.into(CatalogImage.EMPTY, rig.log.image(), BASE)));
+    goBack(kind, rig.log.image());
 
     for (Change change : changes) {
       assertConflict(ofOwn(change), change.objects().isEmpty() ? "without files" : "too long ago");
@@ -339,6 +342,8 @@ class BegunBeforeABreakTest {
         switch (kind) {
           case BACKUP -> new Catalog(Restore.into(fresh, to, base));
           case ARCHIVE -> InPlaceRestore.into(fresh, to, base);
+          case BACKUP_BELOW_LEVEL_TWO -> new Catalog(Restore.into(CatalogImage.EMPTY, to, base));
+          case ARCHIVE_BELOW_LEVEL_TWO -> InPlaceRestore.into(CatalogImage.EMPTY, to, base);
           case FORCED -> Breaks.forced(to, base);
           case OLD_DISKS -> {
             var catalog = new Catalog(to);

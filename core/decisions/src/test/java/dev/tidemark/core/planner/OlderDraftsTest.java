@@ -134,6 +134,24 @@ class OlderDraftsTest {
     assertThat(rig.state("shop").sources()).isEmpty();
   }
 
+  /** The release before could not replay that publish. */
+  @Test
+  void butOnlyOnceTheUpgradeIsFinalized() {
+    draftThatFollows();
+    follow(Map.of("feed", 2L));
+    Content own = old.save(DRAFT, 0);
+    Rig rig = old.upgrade();
+    failConversions(rig);
+    assertThatThrownBy(() -> publishDiscarding(rig, "early"))
+        .hasMessageContaining("make the draft");
+
+    rig.call(new Call.Upgrade(FeatureLevels.SECOND));
+    failConversions(rig);
+    publishDiscarding(rig, "late");
+    assertThat(served(rig)).containsExactly(own);
+    assertThat(rig.state("shop").sources()).isEmpty();
+  }
+
   @Test
   void itKeepsTheWritesBeforeTheBlockedOne() {
     draftThatFollows();
@@ -204,6 +222,12 @@ class OlderDraftsTest {
   private Rig publishBlocked() {
     Rig rig = old.upgrade();
     rig.call(new Call.Upgrade(FeatureLevels.SECOND));
+    failConversions(rig);
+    publishDiscarding(rig, "key");
+    return rig;
+  }
+
+  private static void failConversions(Rig rig) {
     var worker = new FakeWorker(rig);
     worker.work(1_000, Job.Convert.class);
     for (ToPeer.Work work : List.copyOf(worker.running)) {
@@ -214,17 +238,18 @@ class OlderDraftsTest {
         rig.planner.receive("w", new FromPeer.JobEnded(work.term(), work.id(), "no", null, true));
       }
     }
+  }
 
+  private static void publishDiscarding(Rig rig, String key) {
     var publish = new Call.Publish("shop", DRAFT, null, 0.0, true, true);
     var refusals = new ArrayList<String>();
     rig.offer(
-        new Call.Guarded<>(publish, "key", rig.log.token()),
+        new Call.Guarded<>(publish, key, rig.log.token()),
         _ -> {},
         why -> refusals.add(why.getMessage()));
     rig.pass(3_000);
     assertThat(refusals).isEmpty();
     assertThat(rig.log.collection(DRAFT)).isEmpty();
-    return rig;
   }
 
   private static List<Content> served(Rig rig) {

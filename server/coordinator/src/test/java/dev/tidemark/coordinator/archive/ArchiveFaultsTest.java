@@ -17,11 +17,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -57,10 +59,13 @@ class ArchiveFaultsTest {
     /** The time of the last archived state at each break. A run is shorter than a day. */
     private final List<Long> beforeBreaks = new ArrayList<>();
 
+    private final NavigableSet<Long> changeTimes = new TreeSet<>();
+
     private final List<ArchiveRequest> late = new ArrayList<>();
     private final Set<List<Object>> busyThreads = new HashSet<>();
     private long outageUntilMs;
     private long startedMs;
+    private long wentBackMs;
     private long latestPosition;
 
     Run(int seed) {
@@ -190,11 +195,13 @@ class ArchiveFaultsTest {
           if (old.position() < latest.image().position()) {
             beforeBreaks.add(latest.timeMs());
           }
+          wentBackMs = group.nowMs;
           group.startOn(new Catalog(old));
         }
         default -> {
           CatalogImage chosen = anyKeptState().orElse(latest).image();
           beforeBreaks.add(latest.timeMs());
+          wentBackMs = group.nowMs;
           group.cluster++;
           group.startOn(InPlaceRestore.into(CatalogImage.EMPTY, chosen, Restore.base(group.nowMs)));
         }
@@ -206,7 +213,12 @@ class ArchiveFaultsTest {
     }
 
     private ArchivedState check() throws IOException {
-      group.log.forEach(state -> record.put(state.timeMs(), state.image()));
+      for (ArchivingGroup.State state : group.log) {
+        record.put(state.timeMs(), state.image());
+        if (!state.batch().records().stream().allMatch(Run::changesNoRows)) {
+          changeTimes.add(state.timeMs());
+        }
+      }
       var _ = anyKeptState();
       for (long atMs : beforeBreaks) {
         var _ = checked(reader.read(ArchiveReader.Wanted.at(atMs)), atMs);
@@ -240,10 +252,25 @@ class ArchiveFaultsTest {
       return Optional.of(checked(state, state.timeMs()));
     }
 
-    /** A refusal passes only if the run has left a gap at that time. */
+    private static boolean changesNoRows(CatalogRecord record) {
+      return record instanceof CatalogRecord.EpochStarted
+          || record instanceof CatalogRecord.TermStarted
+          || record instanceof CatalogRecord.NumbersSkipped;
+    }
+
+    /**
+     * A refusal passes only if the run has left a gap at that time, and is then required. A gap at
+     * the end of an earlier history gets only a note.
+     */
     private ArchivedState readUpToAGap(long atMs) throws IOException {
       try {
-        return reader.read(ArchiveReader.Wanted.at(atMs));
+        ArchivedState state = reader.read(ArchiveReader.Wanted.at(atMs));
+        if (state.isConfirmed() && state.timeMs() > wentBackMs) {
+          assertThat(changeTimes.subSet(state.timeMs(), false, atMs, true))
+              .as("changes that it lacks, and was not refused for")
+              .isEmpty();
+        }
+        return state;
       } catch (DamagedArchiveException e) {
         assertThat(e).hasMessageContaining("it has no record of changes between");
         ArchivedState before = reader.read(new ArchiveReader.Wanted(atMs, 0, true));

@@ -185,6 +185,7 @@ class ProcessEngineTest {
   @CsvSource({
     "bad, 5, 0, 0, 0",
     "bad, 5, 2, 0, 0",
+    "bad, 5, 3, 0, 0",
     "bad, 5, 4, 0, 0",
     "bad, 5, 2, 1, 0",
     "bad, 5, 3, 2, 0",
