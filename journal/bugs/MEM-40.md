@@ -1,11 +1,18 @@
 # MEM-40: Conditional deletes that match nothing lock a full node
 
-**Open.** **Found by** a model that tested the fix of [WAKE-9](WAKE-9.md). Rank 2. The last release does it too.
+**Found by** a model that tested the fix of [WAKE-9](WAKE-9.md). Rank 2. The last release does it too.
 
 **How it showed.** A full node of 8 MiB took 12,000 deletes whose `_if` no row passed. Even single plain deletes then got `no_room`, and an ordered compaction lacked room.
 
-**Cause.** A compaction writes the outcome of each id that has an edit. For a delete that was ignored, that is a second copy of the whole row. So the deletes' segments can go only by a rewrite that grows, for which a full node has no room. We saw the growth on the real engine, and infer the rest.
+**Cause.** A compaction wrote the outcome of each id that had an edit. For a delete that was ignored, that is a second copy of the whole row. So the deletes' segments could go only by a rewrite that grows, for which a full node has no room. Deletes with stale revisions did the same.
 
-No fix has been tried. What is left to try is to write nothing for an id whose edits were all ignored.
+**Fix.** `PatchPruning`, which drops the column patches that were ignored, now drops ignored deletes too. Taking a write that had no effect out of a history changes no outcome, whatever other jobs do meanwhile. The id is settled as before if one of the deletes takes effect, or if its revision is expiring, since a write that an inherited revision stops makes that revision stay. Nothing stored has a new form, so it needs no gate.
 
-**Test.** `RewriteSizeTest.deletesWhoseConditionsFailedLeaveNothing` is expected to fail.
+| one real node of 8 MiB, 95% full, one run each | before | after |
+| --- | --- | --- |
+| deletes whose `_if` fails | `no_room` after 13,000, and for plain deletes too | all 91,000 taken, and then plain ones |
+| deletes with stale revisions | `no_room` after 8,000, but plain ones were taken | all 88,000 taken, and then plain ones |
+
+**Cost.** A worker carries out an id's writes twice if it has a conditional or revised delete that takes effect. That was not timed. Ignored rows and ignored patches of text are still settled as whole rows, for which they were charged.
+
+**Tests.** `RewriteSizeTest.deletesThatWereIgnoredLeaveNothing` fails without the fix. `PatchPruningTest.norAmongDeletesThatMayBeIgnored` compares overlapping jobs with the model, and passed 300 seeds. `LastRevisionTest.anInheritedRevisionThatStoppedADeleteStaysOnceThatIsCompacted` has the exception.

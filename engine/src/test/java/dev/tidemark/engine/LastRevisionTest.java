@@ -71,6 +71,20 @@ class LastRevisionTest extends EditingTest {
   }
 
   @Test
+  void anInheritedRevisionThatStoppedADeleteStaysOnceThatIsCompacted() throws IOException {
+    deleteAndCompactIn(10);
+    compactWithAWriteIn(11 + 2 * DAY);
+    write("{'id':'a','rev':1}");
+    List<Piece> earlier = List.copyOf(shelf.pieces);
+    write("{'id':'a','_delete':true,'_revision':5}");
+    shelf.compact(piece -> !earlier.contains(piece), ALL, true);
+
+    inEpoch(10 + 9 * DAY);
+    write("{'id':'a','_delete':true,'_revision':5}");
+    assertThat(all(shelf.slice())).contains("a {'rev':1}");
+  }
+
+  @Test
   void eachDeleteStartsTheDayAgain() throws IOException {
     deleteAndCompactIn(10);
     inEpoch(DAY);

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -134,6 +135,27 @@ class PatchPruningTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noRowIsWrongHoweverJobsOverlap(int seed) throws IOException {
+    overlapJobs(seed, PATCHES, (samples, _) -> samples.feed(3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norAmongDeletesThatMayBeIgnored(int seed) throws IOException {
+    overlapJobs(
+        seed,
+        piece -> piece.content().editCount() > 0,
+        (samples, choice) ->
+            switch (choice) {
+              case 2, 3 -> samples.edits(6);
+              case 4, 5 -> samples.feed(3);
+              default -> samples.guardedDeletes(2);
+            });
+  }
+
+  /** Most jobs take only {@code favoured} pieces, and most seals are {@code usual} ones. */
+  private void overlapJobs(
+      int seed, Predicate<Piece> favoured, BiFunction<Samples, Integer, List<Row>> usual)
+      throws IOException {
     var random = new SplittableRandom(seed);
     var samples = new Samples(random, shelf.spec(), 6);
     var model = new Model();
@@ -143,12 +165,14 @@ class PatchPruningTest {
       int choice = random.nextInt(20);
       if (choice < 10) {
         List<Row> lines =
-            choice == 0 ? samples.batch(4) : choice == 1 ? samples.edits(3) : samples.feed(3);
+            choice == 0
+                ? samples.batch(4)
+                : choice == 1 ? samples.edits(3) : usual.apply(samples, choice);
         model.apply(lines);
         shelf.seal(lines);
       } else if (choice < 15 || jobs.isEmpty()) {
         Predicate<Piece> kind =
-            List.<Predicate<Piece>>of(PATCHES, PATCHES, PATCHES.negate(), _ -> true)
+            List.<Predicate<Piece>>of(favoured, favoured, favoured.negate(), _ -> true)
                 .get(random.nextInt(4));
         Predicate<Piece> free = piece -> jobs.stream().noneMatch(it -> it.inputs.contains(piece));
         jobs.add(begin(kind.and(free).and(_ -> random.nextInt(4) > 0), random.nextInt(3) > 0));

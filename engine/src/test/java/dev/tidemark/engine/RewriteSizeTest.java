@@ -168,18 +168,20 @@ class RewriteSizeTest extends EditingTest {
     assertThat(length()).as("deleted rows that had no values").isLessThanOrEqualTo(before);
   }
 
-  @Test
-  @KnownBug(id = "MEM-40", fails = "a rewrite of deletes that were ignored")
-  void deletesWhoseConditionsFailedLeaveNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"'_if':[{'field':'rev','eq':2}]", "'_revision':4"})
+  void deletesThatWereIgnoredLeaveNothing(String guard) throws IOException {
     finalizeUpgrade();
-    write(each(n -> "'rev':1,'title':'%s'".formatted(("oak" + n).repeat(20))));
+    write(each(n -> "'_revision':5,'rev':1,'title':'%s'".formatted(("oak" + n).repeat(20))));
     compactAll();
-    write(each(_ -> "'_delete':true,'_if':[{'field':'rev','eq':2}]"));
-    long before = length();
+    List<Piece> rows = List.copyOf(shelf.pieces);
+    write(each(_ -> "'_delete':true," + guard));
 
     shelf.compact(piece -> piece.content().editCount() > 0, ALL, true);
 
-    assertThat(length()).as("a rewrite of deletes that were ignored").isLessThan(before);
+    assertThat(shelf.pieces.size()).as("the segments that are left").isEqualTo(rows.size());
+    assertThat(shelf.pieces).isEqualTo(rows);
+    assertThat(total()).isEqualTo(2_000);
   }
 
   @Test

@@ -98,6 +98,19 @@ final class Samples {
     return batch(size).stream().map(this::edit).toList();
   }
 
+  /** Deletes with a condition, a revision that is often stale, or both. */
+  List<Row> guardedDeletes(int size) {
+    return Stream.generate(this::guardedDelete).limit(size).toList();
+  }
+
+  private Row guardedDelete() {
+    int guards = random.nextInt(3);
+    long revision = guards == 0 ? Edit.NO_REVISION : random.nextLong(++revisions / ids + 3);
+    List<Filter> condition = guards == 1 ? List.of() : List.of(filter());
+    return parser.storedLine(
+        Row.deleteOf(id()).with(new Edit(false, List.of(), revision, condition)).line());
+  }
+
   /**
    * Patches of columns alone. Many bring a value that no row had.
    *

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +28,9 @@ import java.util.TreeSet;
  * <p>Those keep their seals and revisions, and are not merged into one. Another job or a copy may
  * have taken in any first part of the history, and carries out only what follows. A merged patch
  * would there be stopped by its own first half's revision ({@code PatchPruningTest}).
+ *
+ * <p>Deletes that are ignored go too. Settling them would copy the rows that they spared, for which
+ * a full node has no room ({@code RewriteSizeTest}).
  */
 public final class PatchPruning {
   /** What a patch can leave behind. The last patch to leave each stays. */
@@ -62,12 +64,13 @@ public final class PatchPruning {
 
   /**
    * The steps that stand for the leading entries, given all the id's entries. It is empty if the id
-   * must be settled instead: if those have other writes too, or if a revision is expiring, since
-   * even an ignored patch then has an effect ({@link LastRevision#stops}).
+   * must be settled instead: if those have other writes than column patches and ignored deletes, or
+   * if a revision is expiring, since even an ignored write then has an effect ({@link
+   * LastRevision#stops}).
    */
   static Optional<List<WriteStep>> of(List<Entry> entries, RowParser parser) {
     List<Entry> inputs = entries.stream().filter(Entry::leads).toList();
-    if (inputs.stream().anyMatch(entry -> entry.mark().kind() != RowMark.Kind.STEPS)) {
+    if (!inputs.stream().allMatch(PatchPruning::isStepsOrRevisedDelete)) {
       return Optional.empty();
     }
     var seals = new HashSet<Long>();
@@ -78,8 +81,7 @@ public final class PatchPruning {
         inputs,
         write -> {
           seals.add(write.seal());
-          Row line = parser.storedLine(Objects.requireNonNull(write.step()).line());
-          pruning.possible &= LayerSizes.isColumnPatch(line);
+          pruning.possible &= pruning.isPatchOrGuardedDelete(write);
         });
     if (!pruning.possible) {
       return Optional.empty();
@@ -89,15 +91,38 @@ public final class PatchPruning {
     return pruning.possible ? Optional.of(pruning.kept) : Optional.empty();
   }
 
+  private static boolean isStepsOrRevisedDelete(Entry entry) {
+    RowMark.Kind kind = entry.mark().kind();
+    return kind == RowMark.Kind.STEPS || (kind == RowMark.Kind.REVISED && entry.isDelete());
+  }
+
+  private boolean isPatchOrGuardedDelete(RowWrite write) {
+    WriteStep step = write.step();
+    boolean revised = write.mark().kind() == RowMark.Kind.REVISED;
+    if (step == null) {
+      return revised;
+    }
+    Row line = parser.storedLine(step.line());
+    return step.deletes()
+        ? revised || !line.edit().condition().isEmpty()
+        : LayerSizes.isColumnPatch(line);
+  }
+
   /** Whether a step is one that has stayed, which is known to take effect. */
   public static boolean hasPassed(WriteStep step) {
     return step.bound() == WriteStep.Bound.NONE;
   }
 
-  private void carryOut(RowWrite write, boolean isInput) {
+  /** An outcome elsewhere has the seal of its last write, and so may have that of an input. */
+  private void carryOut(RowWrite write, boolean hasSealOfInput) {
     WriteStep step = write.step();
-    if (isInput && step != null) {
-      carryOut(new Patch(patches++, step, parser.storedLine(step.line())));
+    Entry stored = write.stored();
+    if (stored != null ? stored.leads() : hasSealOfInput && !write.mark().isSettled()) {
+      if (step == null || step.deletes()) {
+        possible &= !history.carryOut(write);
+      } else {
+        carryOut(new Patch(patches++, step, parser.storedLine(step.line())));
+      }
       return;
     }
     keepTraced();
