@@ -37,6 +37,12 @@ A worker asks the planner before it saves, so that last write goes to the next p
 
 That holds a stop up by one write to the store, and for at most 2 s. The tests are `StartCheckTest.aLeaderThatStopsLeavesTheArchiveWithItsLastSecond` and `OldCopyTest.soItDoesOneFromTheLastSecondBeforeACleanStop`.
 
-**Still open: members that are stopped one after another.** A model that tested this fix stopped three members in turn under load, and put older copies back. With the leader first, 252 of 749 acknowledged writes were lost. With the leader last it was 35 of 1,033, and with all at once none. Only a member that still leads at its SIGTERM writes the rest, and the last one has lost its majority by then.
+## Members that are stopped one after another
 
-No fix has been built. Any member that knows how far the archive has come could write the rest. But the test for the lead also keeps an evicted member from writing, and a follower may not have heard of the last commit. `StartCheckTest.soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst` is expected to fail.
+A model that tested this fix stopped three members in turn under load, and put older copies back. With the leader first, 252 of 749 acknowledged writes were lost. With the leader last it was 35 of 1,033, and with all at once none. Only a member that still led at its SIGTERM wrote the rest, and the last one had lost its majority by then.
+
+**Fix.** Every member that stops now writes what the archive lacks of its committed entries, if it has heard how far the archive has come. A follower may not have heard of the last commit, but the member that acknowledged it has, and it stops too. One that is evicted, replaced or unsure of its store writes nothing (`Archiver.Host.mayAct`), nor does one that has heard nothing since it started.
+
+**Cost.** A follower's stop may also take one write to the store, and at most 2 s. Its part overlaps the leader's next.
+
+**Tests.** In `StartCheckTest`, `soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst` failed before, and `aFollowerThatStopsOverlapsItsLeadersPartsAndHarmsNone` and `oneThatIsEvictedOrHasJustStartedCompletesNothing` are new. On real processes, five stops with the leader first, second or last lost none of 3,570 writes.

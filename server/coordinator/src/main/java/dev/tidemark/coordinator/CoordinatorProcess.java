@@ -472,7 +472,16 @@ public final class CoordinatorProcess implements AutoCloseable {
      */
     @Override
     public long leadingTerm() {
-      return failed || eviction.obstacle().isPresent() ? 0 : log.leadingTerm();
+      return isHeldBack() ? 0 : log.leadingTerm();
+    }
+
+    @Override
+    public boolean mayAct() {
+      return !isHeldBack() && fence.whyObsolete().isEmpty();
+    }
+
+    private boolean isHeldBack() {
+      return failed || eviction.obstacle().isPresent();
     }
 
     @Override

@@ -123,7 +123,7 @@ public final class ArchiveService implements AutoCloseable {
   }
 
   /**
-   * For a member that is stopping. It hands its lead over, and then archives its last changes. Only
+   * For a member that is stopping. It hands any lead over, and then archives its last changes. Only
    * the disks would have those if no other member goes on, and an older copy that was put back
    * would lose them unnoticed ({@code OldCopyTest}).
    */

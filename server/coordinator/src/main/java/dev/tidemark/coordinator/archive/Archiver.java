@@ -51,6 +51,9 @@ public final class Archiver implements KeptStates {
     /** The Raft term in which this member leads and may act for its cluster, or 0. */
     long leadingTerm();
 
+    /** Whether it may act for its cluster, leading or not. An evicted or replaced one may not. */
+    boolean mayAct();
+
     /** Answers {@code Call.OldestUpload}. It throws unless this member led after the call began. */
     long confirmLead();
 
@@ -121,12 +124,15 @@ public final class Archiver implements KeptStates {
     }
   }
 
-  /** The generation that this member should complete if it stops now. */
+  /**
+   * The generation that this member should complete if it stops now. It need not lead: of members
+   * that are stopped in turn, the one that has the last changes may have lost its majority by then.
+   */
   Optional<Generation> generationAtStop() {
-    return ownProgress().map(ArchiveProgress::generation);
+    return host.mayAct() ? log.progress().map(ArchiveProgress::generation) : Optional.empty();
   }
 
-  /** Writes all that a generation lacks. This member was writing it, but need lead no longer. */
+  /** Writes all that a generation lacks. Its entries are committed, so any member may. */
   void shipRest(Generation generation) throws IOException {
     long last = log.position(); // A successor's entries go on arriving.
     for (var next = log.next(generation);

@@ -76,6 +76,7 @@ final class ArchivingGroup {
     private final long group = cluster;
     private long believedTerm;
     private int applied;
+    boolean isEvicted;
     private CatalogImage image = catalog.image();
     final UnarchivedLog unarchived = new UnarchivedLog(backlogBytes, () -> nowMs);
     final Archiver archiver =
@@ -119,6 +120,11 @@ final class ArchivingGroup {
     @Override
     public long leadingTerm() {
       return believedTerm;
+    }
+
+    @Override
+    public boolean mayAct() {
+      return !isEvicted;
     }
 
     @Override

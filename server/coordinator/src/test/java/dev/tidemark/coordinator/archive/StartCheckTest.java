@@ -59,12 +59,7 @@ class StartCheckTest {
     }
 
     for (CatalogImage copy : copies) {
-      assertThat(check(copy))
-          .isInstanceOfSatisfying(
-              StartCheck.Behind.class,
-              found ->
-                  assertThat(Format.encode(found.archived()))
-                      .isEqualTo(Format.encode(group.catalog.image())));
+      assertArchiveHasAllSince(copy);
     }
   }
 
@@ -152,7 +147,6 @@ class StartCheckTest {
   }
 
   @Test
-  @KnownBug(id = "LOG-33", fails = "the last write is in the archive")
   void soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst() throws IOException {
     ArchivingGroup.Member stopping = group.leader();
     CatalogImage copy = group.catalog.image();
@@ -167,6 +161,45 @@ class StartCheckTest {
     assertThat(check(copy))
         .as("the last write is in the archive")
         .isInstanceOf(StartCheck.Behind.class);
+  }
+
+  @Test
+  void aFollowerThatStopsOverlapsItsLeadersPartsAndHarmsNone() throws IOException {
+    CatalogImage copy = group.catalog.image();
+    Archiver follower = group.members.getLast().archiver;
+    for (int round = 0; round < 4; round++) {
+      group.append("shop");
+      if (round % 2 == 0) {
+        group.nowMs += 1_000;
+        group.leader().archiver.ship(); // The follower does not hear of this part.
+        group.append("shop");
+      }
+      follower.shipRest(follower.generationAtStop().orElseThrow());
+      assertArchiveHasAllSince(copy);
+
+      group.append("shop");
+      group.second();
+      assertArchiveHasAllSince(copy);
+    }
+  }
+
+  private void assertArchiveHasAllSince(CatalogImage copy) throws IOException {
+    assertThat(check(copy))
+        .isInstanceOfSatisfying(
+            StartCheck.Behind.class,
+            found ->
+                assertThat(Format.encode(found.archived()))
+                    .isEqualTo(Format.encode(group.catalog.image())));
+  }
+
+  @Test
+  void oneThatIsEvictedOrHasJustStartedCompletesNothing() {
+    group.append("shop");
+    group.members.getLast().isEvicted = true;
+    assertThat(group.members.getLast().archiver.generationAtStop()).isEmpty();
+
+    group.startAndReplay();
+    assertThat(group.members).allMatch(each -> each.archiver.generationAtStop().isEmpty());
   }
 
   @Test
