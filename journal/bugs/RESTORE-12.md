@@ -22,8 +22,14 @@ A second model took the fix out, and saw that test fail.
 
 **A second fix.** A model that tested restores found that the upgrade was still finalized if the nodes and workers had restarted too, as none of them then belongs to the lost cluster. Empty coordinators now look in the store before they hear from their first process. If another cluster has a claim and an archive there, they take that archive's level. A snapshot's head has it, so raising the level now begins a generation. A process of the release before cannot look, and gives its own level.
 
-That delays a new cluster's first node by one look in the store. After 3 s without an answer the coordinators take the highest level, as a new cluster whose store is down must.
+That delays a new cluster's first node by one look in the store.
 
 `FirstLevelTest.andThoughEveryProcessRestartsSinceItFirstLooksInTheStore` and `ArchiveTest.emptyCoordinatorsLearnTheLostClustersLevelFromItsArchive` test it.
 
-**Still open: a slow store.** A model that tested the second fix made each request to the store take 4 s. The coordinators gave up after their 3 s, which must cover two listings and a read, and took the highest level. The restore exited 0, and the old release's node was refused for good. No fix has been built. They could stay at the lowest level until the look ends or a first collection is created. `ArchiveTest.theyLearnItFromASlowStoreToo` is expected to fail.
+**A third fix: a slow store.** A model that tested the second fix made each request to the store take 4 s. The coordinators gave up after 3 s, which had to cover two listings and a read, and took the highest level. The restore exited 0, and the old release's node was refused for good.
+
+No timer chooses the level now. After 3 s the coordinators admit their nodes and workers, but stay at the lowest level until the look ends or a first create arrives. To wait for the store without end was not chosen, since a new cluster with a wrong store could then not even show its status.
+
+If the leader changes during such a wait, the cluster stays at the lowest level until `upgrade finalize`. A backup of a higher level is refused until the look has ended.
+
+`ArchiveTest.theyLearnItFromASlowStoreToo` failed before. `FirstLevelTest` has a node that joins during the look, and a create while the store is down.

@@ -53,7 +53,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -342,10 +341,10 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   /** A process of the release before cannot look, but is a sign of the level itself. */
-  private CompletableFuture<OptionalInt> levelInStore() {
+  private FirstLevel.Look levelInStore() {
     return peers.hasEarlyReader()
-        ? archive.formerTenant().level()
-        : CompletableFuture.completedFuture(peers.highestCommonLevel());
+        ? new FirstLevel.Look(archive.formerTenant().level(), archive.formerTenant().sighting())
+        : FirstLevel.Look.ended(peers.highestCommonLevel());
   }
 
   /**
@@ -555,6 +554,9 @@ public final class CoordinatorProcess implements AutoCloseable {
         return CompletableFuture.failedFuture(
             new TidemarkException(
                 ErrorCode.NOT_LEADER, "the new coordinators must first look in the store"));
+      }
+      if (Call.unguarded(call) instanceof Call.Create && leadingTerm() > 0) {
+        firstLevel.beforeCreate();
       }
       CompletableFuture<R> answer = router.answer(call);
       var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure, arrivedAt));

@@ -14,21 +14,37 @@ import org.jspecify.annotations.Nullable;
  * time that one of their own does, they take that of its archive, and the highest only if there is
  * none either ({@code FirstLevelTest}).
  *
+ * <p>A store that is slow or down holds their processes up only for a moment. They then stay at the
+ * lowest level until it answers, or until a create gives any lost cluster up.
+ *
  * <p>A new later cell takes the first cell's level instead, since all cells' nodes call it.
  */
 final class FirstLevel {
+  /**
+   * A look in the store for the level of a lost cluster's archive.
+   *
+   * @param patience completes once nodes and workers should wait for it no longer
+   */
+  record Look(CompletableFuture<OptionalInt> level, CompletableFuture<?> patience) {
+    static Look ended(OptionalInt level) {
+      CompletableFuture<OptionalInt> known = CompletableFuture.completedFuture(level);
+      return new Look(known, known);
+    }
+  }
+
   private final CatalogReplica replica;
   private final Supplier<OptionalInt> ofStrangers;
-  private final Supplier<CompletableFuture<OptionalInt>> ofStore;
+  private final Supplier<Look> ofStore;
   private final IntConsumer raise;
-  private volatile @Nullable CompletableFuture<OptionalInt> look;
+  private volatile @Nullable Look look;
+  private volatile boolean awaitsLook;
   private volatile boolean isChosen;
   private volatile boolean followsFirstCell;
 
   FirstLevel(
       CatalogReplica replica,
       Supplier<OptionalInt> ofStrangers,
-      Supplier<CompletableFuture<OptionalInt>> ofStore,
+      Supplier<Look> ofStore,
       IntConsumer raise) {
     this.replica = replica;
     this.ofStrangers = ofStrangers;
@@ -41,19 +57,33 @@ final class FirstLevel {
     OptionalInt heard = ofStrangers.get();
     if (isLaterCell || heard.isPresent()) {
       heardStranger();
+      awaitsLook = false;
     } else if (isOpen()) {
-      CompletableFuture<OptionalInt> stored = look;
+      Look stored = look;
       if (stored == null) {
         stored = ofStore.get();
         look = stored;
+        awaitsLook = true;
       }
-      if (!stored.isDone()) {
-        return false;
+      if (!stored.level().isDone()) {
+        return stored.patience().isDone();
       }
-      int highest = FeatureLevels.SUPPORTED.highest();
-      raiseTo(Math.clamp(stored.join().orElse(highest), FeatureLevels.SUPPORTED.lowest(), highest));
+      take(stored.level().join());
     }
     return true;
+  }
+
+  /** For the leader. A cluster that begins anew has no use for the level of a lost one. */
+  void beforeCreate() {
+    if (awaitsLook && isOpen()) {
+      take(OptionalInt.empty());
+    }
+  }
+
+  private void take(OptionalInt stored) {
+    int highest = FeatureLevels.SUPPORTED.highest();
+    raiseTo(Math.clamp(stored.orElse(highest), FeatureLevels.SUPPORTED.lowest(), highest));
+    awaitsLook = false;
   }
 
   /**
@@ -74,9 +104,9 @@ final class FirstLevel {
     }
   }
 
-  /** Whether the cluster has had neither a node nor a collection. */
+  /** Whether the cluster has had no collection, and no node but during its look. */
   boolean isOpen() {
-    if (!isChosen && !replica.isBlank()) {
+    if (!isChosen && (awaitsLook ? replica.hasHadCollections() : !replica.isBlank())) {
       isChosen = true;
     }
     return !isChosen;

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.model.NodeInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FirstLevelTest {
   private static final int LOWEST = FeatureLevels.SUPPORTED.lowest();
@@ -21,11 +25,12 @@ class FirstLevelTest {
   private OptionalInt ofStrangers = OptionalInt.empty();
   private CompletableFuture<OptionalInt> ofStore =
       CompletableFuture.completedFuture(OptionalInt.empty());
+  private final CompletableFuture<Boolean> patience = new CompletableFuture<>();
   private final FirstLevel level =
       new FirstLevel(
           replica,
           () -> ofStrangers,
-          () -> ofStore,
+          () -> new FirstLevel.Look(ofStore, patience),
           to -> commit(new CatalogRecord.LevelRaised(to)));
 
   private void commit(CatalogRecord record) {
@@ -57,6 +62,39 @@ class FirstLevelTest {
     assertThat(level.beforeOwnProcess(false)).isFalse();
 
     ofStore.complete(OptionalInt.of(LOWEST));
+    assertThat(level.beforeOwnProcess(false)).isTrue();
+    assertThat(replica.level()).isEqualTo(LOWEST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowStoreStillDecidesThoughNodesHaveJoinedMeanwhile(boolean hasArchive) {
+    admitANodeDuringTheLook();
+
+    ofStore.complete(hasArchive ? OptionalInt.of(LOWEST) : OptionalInt.empty());
+    level.beforeOwnProcess(false);
+    level.beforeCreate();
+
+    assertThat(replica.level()).isEqualTo(hasArchive ? LOWEST : HIGHEST);
+    assertThat(level.isOpen()).isFalse();
+  }
+
+  @Test
+  void aNewClusterWhoseStoreIsDownTakesTheHighestAtItsFirstCreate() {
+    admitANodeDuringTheLook();
+
+    level.beforeCreate();
+
+    assertThat(replica.level()).isEqualTo(HIGHEST);
+  }
+
+  private void admitANodeDuringTheLook() {
+    ofStore = new CompletableFuture<>();
+    assertThat(level.beforeOwnProcess(false)).isFalse();
+    patience.complete(true);
+    assertThat(level.beforeOwnProcess(false)).isTrue();
+    var node = new NodeInfo("n1", "n1:1", "http://n1:2", "m1", "z", 1 << 30, 1);
+    commit(new CatalogRecord.NodeSet(new Registration(node, false, 0)));
     assertThat(level.beforeOwnProcess(false)).isTrue();
     assertThat(replica.level()).isEqualTo(LOWEST);
   }

@@ -63,9 +63,9 @@ public final class FormerTenant {
     return OptionalInt.empty();
   }
 
-  /** The feature level of that cluster's archive. It waits as {@link #sighting} does. */
+  /** The feature level of that cluster's archive. It waits for the first look, however long. */
   public CompletableFuture<OptionalInt> level() {
-    return sighting().thenApply(_ -> level);
+    return looked.thenApply(_ -> level);
   }
 
   /** It waits a little for the first look. */

@@ -24,7 +24,6 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -303,15 +302,14 @@ class ArchiveTest {
   }
 
   @Test
-  @KnownBug(id = "RESTORE-12", fails = "the lost cluster's level")
   void theyLearnItFromASlowStoreToo() throws IOException {
     store.files.put(ObjectStore.claimKey(group.cluster), new byte[1]);
     writeFor(1);
     var tenant = new FormerTenant(store);
     CompletableFuture<OptionalInt> level = tenant.level();
 
-    // The store answers only once they have given up, or have shown that they do not.
-    var _ = level.copy().completeOnTimeout(OptionalInt.empty(), 30, TimeUnit.SECONDS).join();
+    // The store answers only once those who wait a little for it have given up.
+    assertThat(tenant.sighting().join()).isEqualTo(FormerTenant.Sighting.UNKNOWN);
     tenant.look(group.cluster + 1);
 
     assertThat(level.join()).as("the lost cluster's level").hasValue(FeatureLevels.FIRST);
