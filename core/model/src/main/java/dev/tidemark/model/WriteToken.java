@@ -79,6 +79,14 @@ public record WriteToken(
         ErrorCode.BAD_REQUEST, "a write token is the word none, or one that a reply has given");
   }
 
+  /**
+   * Whether it is as good for a next call as one that was just accepted. A later cell accepts its
+   * tokens from before the upgrade, which name no cell, only until they expire.
+   */
+  public boolean mayReplace(WriteToken accepted) {
+    return (cell == accepted.cell || accepted.cell == 0) && revision >= accepted.revision;
+  }
+
   public boolean isAfter(WriteToken other) {
     return epoch != other.epoch ? epoch > other.epoch : revision > other.revision;
   }

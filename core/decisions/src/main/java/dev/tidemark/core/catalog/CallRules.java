@@ -555,7 +555,7 @@ public final class CallRules {
     boolean beganElsewhere = NameGuards.arrivedAt(catalog, collection) > token.revision();
     // Only the cell that gave a token knows whether an attempt with it took effect. A node lends
     // only tokens of the cell that it calls.
-    if (!token.lent() && (beganElsewhere || token.cell() != now.cell())) {
+    if (!token.lent() && (beganElsewhere || !NameGuards.mayHaveGiven(catalog, token))) {
       throw TidemarkException.withToken(
           ErrorCode.EXPIRED_TOKEN, "the call may have taken effect in another cell", now);
     }

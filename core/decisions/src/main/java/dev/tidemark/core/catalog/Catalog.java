@@ -468,9 +468,12 @@ public final class Catalog {
 
   /** The present moment. */
   public WriteToken token() {
-    CellId self = directory.cells().map(Cells::self).orElse(CellId.FIRST);
     return new WriteToken(
-        uploadEpoch, revisions.latest(), level < FeatureLevels.SECOND ? 0 : self.inTokens());
+        uploadEpoch, revisions.latest(), level < FeatureLevels.SECOND ? 0 : cell().inTokens());
+  }
+
+  CellId cell() {
+    return directory.cells().map(Cells::self).orElse(CellId.FIRST);
   }
 
   Revisions revisions() {

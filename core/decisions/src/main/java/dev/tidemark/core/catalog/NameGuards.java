@@ -7,6 +7,7 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -46,6 +47,9 @@ public final class NameGuards {
   /** The subject that lasts as long as the guards from below feature level 2. */
   private static final String EARLIER = "the earlier release's guards";
 
+  /** The subject that lasts as long as a later cell's tokens from below feature level 2. */
+  private static final String EARLIER_TOKENS = "the earlier release's tokens";
+
   /** What to tell whoever wants to move a collection while guards {@link #canMove} not. */
   public static final String AWAIT_LEVEL =
       "Run `tidemark upgrade finalize` if you have not, and wait ten minutes after it";
@@ -55,10 +59,26 @@ public final class NameGuards {
   /** What to record before a catalog's level is raised to {@code level}. */
   public static List<CatalogRecord> beforeLevel(Catalog catalog, int level) {
     boolean crosses = catalog.level() < FeatureLevels.SECOND && level >= FeatureLevels.SECOND;
+    var subjects = new ArrayList<String>();
     // The first cell also warns those who would move a name out of another.
-    return crosses && (catalog.receipts().size() > 0 || catalog.directory().names() > 0)
-        ? List.of(new CatalogRecord.Called(0, List.of(EARLIER), 0, 0))
+    if (catalog.receipts().size() > 0 || catalog.directory().names() > 0) {
+      subjects.add(EARLIER);
+    }
+    if (catalog.hasHadCollections() && !catalog.cell().isFirst()) {
+      subjects.add(EARLIER_TOKENS);
+    }
+    return crosses && !subjects.isEmpty()
+        ? List.of(new CatalogRecord.Called(0, List.copyOf(subjects), 0, 0))
         : List.of();
+  }
+
+  /**
+   * Whether this cell may have given a token out. Below feature level 2 every cell's tokens named
+   * the first, and those stay good after the upgrade ({@code MovedNameTest}).
+   */
+  static boolean mayHaveGiven(Catalog catalog, WriteToken token) {
+    return token.cell() == catalog.token().cell()
+        || (token.cell() == 0 && token.revision() < catalog.revisions().of(EARLIER_TOKENS));
   }
 
   /**

@@ -459,7 +459,6 @@ class MovedNameTest {
   }
 
   @Test
-  @KnownBug(id = "MOVE-13", fails = "a token from just before the upgrade")
   void aLaterCellsTokenOutlastsTheUpgrade() {
     service = new Service(0, FeatureLevels.FIRST);
     recreateIn("east");
@@ -469,7 +468,26 @@ class MovedNameTest {
 
     assertThat(refusalOf(() -> write("after", token, null)))
         .as("a token from just before the upgrade")
-        .isNotEqualTo(ErrorCode.EXPIRED_TOKEN);
+        .isNull();
+    assertThat(service.cell("east").log.token().mayReplace(token)).isTrue();
+  }
+
+  @Test
+  void butNoOtherThatNamesTheFirstCellPassesForIt() {
+    service = new Service(0, FeatureLevels.FIRST);
+    recreateIn("east");
+    WriteToken early = service.cell("east").log.token();
+    Service.CELLS.forEach(this::finalizeIn);
+    service.fence(SHOP, List.of("fenced"));
+    WriteToken now = service.cell("east").log.token();
+
+    assertThat(refusalOf(() -> write("fenced", early, null))).isEqualTo(ErrorCode.FENCED);
+    for (WriteToken other :
+        List.of(
+            new WriteToken(now.epoch(), now.revision()),
+            new WriteToken(early.epoch(), early.revision(), now.cell() + 1))) {
+      assertThat(refusalOf(() -> write("fenced", other, null))).isEqualTo(ErrorCode.EXPIRED_TOKEN);
+    }
   }
 
   @Test

@@ -266,8 +266,7 @@ final class Endpoints {
     }
     // This node may not have heard yet of the revision that the client has been given.
     WriteToken heard = service.writeToken(request.collection());
-    boolean isLater = heard.cell() == used.cell() && heard.revision() >= used.revision();
-    return reply.with(Headers.WRITE_TOKEN, (isLater ? heard : used).toString());
+    return reply.with(Headers.WRITE_TOKEN, (heard.mayReplace(used) ? heard : used).toString());
   }
 
   private Reply withEntries(Reply reply, String collection) {
