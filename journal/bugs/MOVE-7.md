@@ -21,8 +21,10 @@ A tester found that a scheduled backup of the same collection lifted the refusal
 
 **Cost.** Each try of `--drop` holds writes back for up to 2 s, as any drop does. With cells, a program that backs up single collections, writes to them and drops them must pass `discard_changes`. So must one that drops an own engine's collection after such a backup and a restart of the coordinators, which moves its numbers.
 
-**What it leaves.** A plain drop does not notice a checkpoint or setting that is newer than the backup, nor a backup of the whole cell. `MovedNameTest.soMustOneThatWouldLoseACheckpointOrAField` and `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` show these, and are expected to fail. It is refused while there are drafts. The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
+**What it leaves.** A plain drop does not notice a backup of the whole cell. `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` shows that, and is expected to fail. It is refused while there are drafts. The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
 
 **Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aMoveThatEndsWithAPlainDropLosesNoWrite`, which was expected to fail and now expects the refusal. `MovedNameTest.aDropThatWouldLoseWritesSinceTheBackupMustSaySo` adds a change of leader.
 
-**Two places with one name.** A tester lifted the refusal by a backup to another S3 server with the same bucket and prefix. A location's name now has its server (`BackupLocationTest`). The same path on two machines still counts as one place.
+**Two places with one name.** A tester lifted the refusal by a backup to another S3 server with the same bucket and prefix. A location's name now has its server (`BackupLocationTest`). The same path on two machines was still one place, so a backup of one collection now also leaves a random id in its location (`soIsTheSamePathOnAnotherMachine`). A copy of a backup has that id too, so a copy at the same path on another machine still passes for its original.
+
+**Checkpoints and settings.** The record had only the last write, so a plain drop lost a newer checkpoint or field. It now has a digest of the last write, the definition, the copies, the quota, the residency and the checkpoints that do not expire (`DropAfterBackup.contentsOf`). `MovedNameTest.soMustOneThatWouldLoseACheckpointOrAField` failed before.

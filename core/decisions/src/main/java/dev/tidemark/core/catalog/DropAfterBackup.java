@@ -1,7 +1,12 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,25 +18,41 @@ public final class DropAfterBackup {
   /**
    * What a collection's backups of it alone have.
    *
-   * @param lastWrite the last that all of them are known to have
+   * @param contents the {@link #contentsOf} that all of them are known to have
    * @param location a hash of where they are, or {@link #SEVERAL}
    */
-  public record Mark(long lastWrite, long location) {
+  public record Mark(long contents, long location) {
     private static final long SEVERAL = 0;
 
     /** A scheduled backup says nothing of the one that a move will restore. */
     Mark after(@Nullable Mark earlier) {
       return earlier == null || earlier.location == location
           ? this
-          : new Mark(earlier.lastWrite, SEVERAL);
+          : new Mark(earlier.contents, SEVERAL);
     }
   }
 
   private DropAfterBackup() {}
 
-  /** Rises with each write. An own engine's compactions and swaps count, as they are not ours. */
-  public static long lastWriteOf(CollectionState state) {
-    return state.spec().opaque() ? state.counters().change() : state.counters().seal();
+  /**
+   * A digest of what its users have given a collection: its writes, settings and checkpoints. It
+   * leaves out what changes by itself, such as a checkpoint that expires. An own engine's
+   * compactions and swaps count, as they are not ours.
+   */
+  public static long contentsOf(CollectionState state) {
+    CollectionSpec spec = state.newestSpec();
+    List<?> contents =
+        Arrays.asList(
+            spec.opaque() ? state.counters().change() : state.counters().seal(),
+            spec.definition(),
+            spec.copies(),
+            spec.quotaBytes(),
+            spec.residency(),
+            state.checkpoints().stream()
+                .filter(each -> !each.expires())
+                .map(it -> List.of(it.name(), it.rows().through(), it.rows().spec().definition()))
+                .toList());
+    return Sha256.first64Bits(contents.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   /** A cluster that has no cells moves nothing, so its drops are never refused. */
@@ -39,12 +60,12 @@ public final class DropAfterBackup {
     Mark backedUp = state.backedUp();
     boolean hasDrafts = !catalog.draftsOf(state.spec().name()).isEmpty(); // No restore takes those.
     if (backedUp != null
-        && (backedUp.lastWrite() != lastWriteOf(state) || hasDrafts)
+        && (backedUp.contents() != contentsOf(state) || hasDrafts)
         && catalog.directory().cells().isPresent()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           ("%1$s has drafts or has changed since a backup of it alone, so a move to another cell would lose"
-                  + " writes. If you are moving it, run that backup again with --drop. If it is"
+                  + " changes. If you are moving it, run that backup again with --drop. If it is"
                   + " spoiled or unwanted, leave the backup as it is and run `tidemark drop %1$s"
                   + " --discard-changes`, or send {\"discard_changes\": true}")
               .formatted(state.spec().name()));

@@ -472,7 +472,7 @@ final class Calls {
                         .record(
                             new CatalogRecord.BackedUp(
                                 c.collection(),
-                                new DropAfterBackup.Mark(c.lastWrite(), c.location()))));
+                                new DropAfterBackup.Mark(c.contents(), c.location()))));
         yield true;
       }
       case Call.HoldFiles c -> {

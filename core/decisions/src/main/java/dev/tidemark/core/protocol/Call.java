@@ -731,7 +731,7 @@ public sealed interface Call<R> {
   }
 
   /** Says that a backup of this collection alone is complete. It needs feature level 2. */
-  record BackedUp(String collection, long id, long lastWrite, long location)
+  record BackedUp(String collection, long id, long contents, long location)
       implements Call<Boolean> {
     @Override
     public Class<Boolean> replyType() {

@@ -9,8 +9,8 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.catalog.Receipts;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
@@ -508,7 +508,6 @@ class MovedNameTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(id = "MOVE-7", fails = "(?s)a drop of what the backup lacks.*but was: null")
   void soMustOneThatWouldLoseACheckpointOrAField(boolean checkpoint) {
     recreateIn("east");
     Rig east = service.cell("east");
@@ -523,6 +522,9 @@ class MovedNameTest {
     assertThat(refusalOf(() -> drop(east, false)))
         .as("a drop of what the backup lacks")
         .isEqualTo(ErrorCode.CONFLICT);
+    noteBackup(east);
+    service.failOver("east");
+    drop(service.cell("east"), false);
   }
 
   @Test
@@ -560,7 +562,8 @@ class MovedNameTest {
   private static void noteBackup(Rig cell, long location) {
     CollectionState state = cell.state(SHOP);
     cell.call(
-        new Call.BackedUp(SHOP, state.spec().id(), DropAfterBackup.lastWriteOf(state), location));
+        new Call.BackedUp(
+            SHOP, state.spec().id(), DropAfterBackup.contentsOf(Restore.essence(state)), location));
   }
 
   private void drop(Rig cell, boolean discards) {

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * A backup in a directory or a bucket: a manifest, and a file for each object. Either can be copied
@@ -29,6 +30,7 @@ import java.util.Optional;
  */
 public record BackupLocation(Volume volume) implements RestoreSource, Closeable {
   private static final String MANIFEST = "manifest";
+  private static final String ID = "id";
   static final String MANIFESTS = "manifests/";
   static final String OBJECTS = "objects/";
   static final String SPARES = "spares/";
@@ -153,13 +155,24 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
     }
   }
 
-  /** Tells it from other locations. It is never 0. */
+  /**
+   * Tells it from other locations, and is never 0. One path can mean another directory on each
+   * machine, so a backup is also given a random id ({@code BackupLocationTest}).
+   */
+  long identity() throws IOException {
+    if (!has(ID)) {
+      volume.put(ID, file -> Files.writeString(file, UUID.randomUUID() + "\n"));
+    }
+    return (hash() ^ Sha256.first64Bits(read(ID))) | 1;
+  }
+
+  /** Of its path, or of its server, bucket and prefix. */
   long hash() {
     String whole =
         volume instanceof BucketVolume bucket
             ? bucket.address()
             : Path.of(volume.toString()).toAbsolutePath().normalize().toString();
-    return Sha256.first64Bits(whole.getBytes(StandardCharsets.UTF_8)) | 1;
+    return Sha256.first64Bits(whole.getBytes(StandardCharsets.UTF_8));
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -168,7 +169,7 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   /** After a backup of one collection, has a drop refused that would lose later writes. */
-  public void backedUp(Manifest backup, BackupLocation at) {
+  public void backedUp(Manifest backup, BackupLocation at) throws IOException {
     if (backup.catalog().level() < FeatureLevels.SECOND) {
       return;
     }
@@ -178,8 +179,8 @@ public final class RemoteCatalog implements LiveCatalog {
             new Call.BackedUp(
                 state.spec().name(),
                 state.spec().id(),
-                DropAfterBackup.lastWriteOf(state),
-                at.hash());
+                DropAfterBackup.contentsOf(state),
+                at.identity());
         patiently(() -> ask(leader(), BACKED_UP, call));
       }
     }
