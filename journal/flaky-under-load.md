@@ -1,6 +1,6 @@
-# Four failures that showed only on a busy machine
+# Five failures that showed only on a busy machine
 
-Each failed once, and passed when it was run again. Rerunning under general load showed nothing. What worked was to guess which one thread or process had been starved, and to pin only that one to a core with 25 to 40 busy loops.
+Each failed once. The first four passed when they were run again, and rerunning under general load showed nothing. What worked was to guess which one thread or process had been starved, and to pin only that one to a core with 25 to 40 busy loops.
 
 ## A paused node read its requests
 
@@ -25,3 +25,11 @@ An operator's command now waits 5 s for a member. It is that much slower when on
 The history showed 60 searches a second on a DuckDB collection, with a median of 1.7 to 3.3 s for 100 s on end, with faults and without. The nodes refused up to half as `overloaded`, as they should, and three were the audit's. Chaos offers its load however slowly that is served, so the rule asserted a speed.
 
 The visits now end before an audit, and go on after it. Any refusal of an audit is still a breach, `overloaded` too, so a node that leaked its places would be caught. To excuse that code would have hidden such a leak.
+
+## A search at its limits ran out of time
+
+`LimitsOnAnyNodesTest` failed in one of two runs, on a machine with four times more work than cores. Its deepest page by four long keywords timed out for three minutes on end. This one did show again under general load, in all of three runs.
+
+A search may run for 10 s, whatever its `timeout_ms`, and this one takes its steps one after another. The tests' servers lack the optimising compiler, and on three nodes it then took 8 to 11 s of CPU time. So the test asserted a speed.
+
+Its nodes now have that compiler, as real ones do. The rows, searches, heaps and checks are the same. With both forms side by side on three busy cores, the earlier one had five timeouts, and the new one none: it took 6.5 s at first, and in other runs 3 to 5 s once warm. A machine that stays about three times slower than that would still fail it.
