@@ -33,6 +33,7 @@ final class TopHits {
   @SuppressWarnings("ArrayRecordComponent")
   private record Candidate(
       byte[] position,
+      Ordering.Parts parts,
       OpenSegment segment,
       int row,
       float score,
@@ -114,7 +115,7 @@ final class TopHits {
       sortBytes -= best.remove().sortBytes();
       limit = best.size();
     }
-    Merge.checkSortBytes(query, sortBytes);
+    Merge.checkSortBytes(sortBytes);
   }
 
   private List<Candidate> drain() {
@@ -138,7 +139,7 @@ final class TopHits {
         prefetch(writer, worstFirst.subList(Math.max(0, left - PREFETCHED_HITS), left));
       }
       Candidate hit = worstFirst.removeLast();
-      String id = new String(hit.segment.rows.id(hit.row), StandardCharsets.UTF_8);
+      String id = new String(hit.parts.id(), StandardCharsets.UTF_8);
       byte[] group = hit.group == null ? null : hit.group.bytes;
       hits.add(
           new Partial.Ranked(hit.position, writer.hit(id, hit.score, hit.segment, hit.row), group));
@@ -164,8 +165,6 @@ final class TopHits {
 
     /** A hit that was the worst. A stale one only lets more rows through to {@link #insert}. */
     private @Nullable Edge worst;
-
-    private @Nullable Candidate lastWorst;
 
     /** The column of {@code group_by}, and by its ordinal the best first rank so far. */
     private final @Nullable ColumnReader groups;
@@ -335,7 +334,7 @@ final class TopHits {
         best.remove(rival);
         byGroup.remove(rival.group);
       }
-      var candidate = new Candidate(position, segment, row, score, group);
+      var candidate = new Candidate(position, parts, segment, row, score, group);
       best.add(candidate);
       if (group != null && onePerGroup) {
         byGroup.put(group, candidate);
@@ -345,9 +344,10 @@ final class TopHits {
     }
 
     private void findWorst() {
-      if (limit > 0 && best.size() == limit && best.element() != lastWorst) {
-        lastWorst = best.element();
-        worst = new Edge(rows, keys, query.ordering().parts(lastWorst.position));
+      if (limit > 0
+          && best.size() == limit
+          && (worst == null || !worst.isAt(best.element().parts))) {
+        worst = new Edge(rows, keys, best.element().parts);
       }
     }
   }

@@ -35,8 +35,6 @@ import java.util.stream.IntStream;
 
 /** Joins the parts of one search's answer. */
 public final class Merge {
-  private static final int MAX_SORT_BYTES = 48 << 20;
-
   private final Query query;
   private final SearchRequest request;
   private final List<Matches> settled;
@@ -186,7 +184,7 @@ public final class Merge {
     for (Ranked hit : best) {
       sortBytes += hit.sortBytes();
     }
-    checkSortBytes(query, sortBytes);
+    checkSortBytes(sortBytes);
     return best;
   }
 
@@ -243,12 +241,12 @@ public final class Merge {
   }
 
   /** A search that has a cursor is then answered by {@link ShortPages}. */
-  public static void checkSortBytes(Query query, long bytes) {
-    if (bytes > Limits.MAX_PAGE_BYTES && (bytes > MAX_SORT_BYTES || ShortPages.suit(query))) {
+  public static void checkSortBytes(long bytes) {
+    if (bytes > Limits.MAX_PAGE_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,
           "with group_by or vector, the sort values and groups of a page, with those that offset skips, take at most "
-              + MAX_SORT_BYTES
+              + Limits.MAX_PAGE_BYTES
               + " bytes: lower offset or limit, or use keywords that are shorter");
     }
   }
