@@ -30,6 +30,16 @@ A draft that is no following copy misses a withdrawal, as it does any compaction
 
 **Cost.** Up to 64 opens more for a view that fails, or 64 for each further factor of 64 in its new segments. A bad segment ends each copy's engine three times, where it was twice. It takes a fourth crash if the segment has several new files and the bad one is not the last, and one more for each such factor.
 
-**What it leaves.** An engine that cannot open a segment without its indexes fails in every step, so the segment's rows are named. While an engine starts again, status lists a wait for it that names any one of its objects, with no advice to remove that.
+**What it leaves.** An engine that cannot open a segment without its indexes fails in every step, so the segment's rows are named.
 
 **Test.** `ProcessEngineTest.anOpenThatFailsIsBlamedOnItsBadFile` also counts the crashes. Six of its nine cases failed without the fix, as did `aSoundViewIsNotRefusedForACrashWhileItOpened`. On real nodes, a crash for rows, a crash for an index and a refusal for an index each named their file.
+
+## While an engine starts again
+
+**How it showed.** Status said that the node "cannot load" some sound object, and advised checking the store.
+
+**Cause.** A node reports trouble by object, so it named any one of the copy's for an engine that was slow or had ended.
+
+**Fix.** The report says that the trouble is the whole engine's, and status then names the node and the engine alone. An older coordinator ignores that field, so it needs no feature level.
+
+**Test.** `StatusWaitsTest.anEngineThatStartsAgainIsBlamedOnNoObject` failed without the fix. `OwnEngineTest.anEngineThatHangsIsNamedAndReplaced` checks the same on real nodes.

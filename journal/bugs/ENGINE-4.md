@@ -29,4 +29,6 @@ A second model built that last option, and ran it on real nodes: a query that wa
 
 **Cost.** After an end, each query that was open runs once with no other beside it.
 
-A later tester retried a hanging query on real nodes with three copies. It still hung each copy's engine twice, in two runs of two. That was not traced.
+A later tester retried a hanging query on real nodes with three copies. It still hung each copy's engine twice, in two runs of two. `SuspectsTest.aQueryThatHangsAndIsRetriedEndsEachCopyOnceAndOneMore` gets the same six ends from the nodes' rules alone, and is expected to fail. A hang outlasts the caller's timeout, so the retries reach every copy before the first is killed. That happens once while the query is unknown, and once more while each node tries it alone, before any has a verdict to pass on.
+
+No fix was built. To refuse a query that was open at two nodes' hangs would ban a popular one after one stall of both. To let only one node try a suspect at a time needs an agreement between nodes, during which a sound query would have one copy.

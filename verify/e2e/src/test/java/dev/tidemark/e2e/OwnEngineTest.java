@@ -523,6 +523,7 @@ class OwnEngineTest {
     Eventually.holds(
         () ->
             assertThat(client.admin().status("hangs").waits())
+                .filteredOn(it -> it.object() == null && !it.message().contains("object"))
                 .extracting(Wait::message)
                 .anyMatch(it -> it.contains("the engine sum") && it.contains(node.id())));
     Eventually.settled(client, "hangs");

@@ -1,5 +1,6 @@
 package dev.tidemark.core.keeper;
 
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.StoredObject;
 import java.util.Set;
 
@@ -11,5 +12,9 @@ import java.util.Set;
 public record EngineTrouble(String why, Set<StoredObject> only) {
   boolean concerns(StoredObject object) {
     return only.isEmpty() || only.contains(object);
+  }
+
+  ReplicaReport.Trouble reportedAs(StoredObject object) {
+    return new ReplicaReport.Trouble(object, false, why, 0, false, only.isEmpty());
   }
 }

@@ -326,7 +326,7 @@ final class LocalCollection<S> {
         slice.objects().stream()
             .filter(of::concerns)
             .limit(1)
-            .forEach(any -> troubles.add(new ReplicaReport.Trouble(any, false, of.why())));
+            .forEach(any -> troubles.add(of.reportedAs(any)));
       }
     }
     var stagedReady = new ArrayList<Long>();

@@ -76,9 +76,21 @@ public record ReplicaReport(
    * @param patchBytes if an open found no room for the rows that patches give, what those come to
    *     at least
    * @param refused whether it is the collection's own engine that will not load the object
+   * @param wholeEngine whether that engine is slow or starting again. The object is then any one of
+   *     the copy's.
    */
   public record Trouble(
-      StoredObject object, boolean lost, String detail, long patchBytes, boolean refused) {
+      StoredObject object,
+      boolean lost,
+      String detail,
+      long patchBytes,
+      boolean refused,
+      boolean wholeEngine) {
+    public Trouble(
+        StoredObject object, boolean lost, String detail, long patchBytes, boolean refused) {
+      this(object, lost, detail, patchBytes, refused, false);
+    }
+
     public Trouble(StoredObject object, boolean lost, String detail, long patchBytes) {
       this(object, lost, detail, patchBytes, false);
     }

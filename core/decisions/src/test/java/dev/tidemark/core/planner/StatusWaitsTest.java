@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
@@ -25,6 +27,23 @@ class StatusWaitsTest {
   @BeforeEach
   void oneNodeAndNoWorker() {
     rig.addNodes(1, 100 * MB);
+  }
+
+  @Test
+  void anEngineThatStartsAgainIsBlamedOnNoObject() {
+    rig.create("shop", 1, 1);
+    FakeNode node = rig.nodes.get("n1");
+    var any = new StoredObject("1/0-sound", 0, 1, 0);
+    node.troubled = "shop";
+    node.troubles = List.of(new ReplicaReport.Trouble(any, false, "it exited", 0, false, true));
+    rig.report(node);
+
+    assertThat(rig.status("shop").waits())
+        .filteredOn(wait -> wait.cause() == Wait.Cause.LOAD_STALLED)
+        .singleElement()
+        .returns("n1", Wait::node)
+        .returns(null, Wait::object)
+        .returns("node n1 waits for its engine: it exited", Wait::message);
   }
 
   @Test

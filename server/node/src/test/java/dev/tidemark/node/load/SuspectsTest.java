@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.RawJson;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.node.load.Suspects.Beside;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SuspectsTest {
@@ -42,6 +45,30 @@ class SuspectsTest {
     third.heard(QUERY, second.wasOpenAtTheEnd(QUERY, Beside.NOTHING));
     third.heard(QUERY, 0);
     assertThatThrownBy(() -> third.isSuspect(QUERY)).hasMessageContaining("has ended the engine");
+  }
+
+  /** A hang outlasts its caller's patience, so the call reaches every copy before any is ended. */
+  @Test
+  @KnownBug(id = "ENGINE-4", fails = "engines that it ended")
+  void aQueryThatHangsAndIsRetriedEndsEachCopyOnceAndOneMore() {
+    List<Suspects> copies = Stream.generate(() -> new Suspects("sales", () -> 0)).limit(3).toList();
+    int ends = 0;
+    for (int retry = 0; retry < 3; retry++) {
+      var hung = new LinkedHashMap<Suspects, Beside>();
+      for (Suspects copy : copies) {
+        if (!copy.isBanned(QUERY)) {
+          hung.put(copy, copy.isSuspect(QUERY) ? Beside.NOTHING : Beside.ANYTHING);
+        }
+      }
+      hung.forEach(
+          (copy, beside) -> {
+            long banMs = copy.wasOpenAtTheEnd(QUERY, beside);
+            copies.stream().filter(it -> !it.equals(copy)).forEach(it -> it.heard(QUERY, banMs));
+          });
+      ends += hung.size();
+    }
+
+    assertThat(ends).as("engines that it ended").isLessThanOrEqualTo(copies.size() + 1);
   }
 
   @Test

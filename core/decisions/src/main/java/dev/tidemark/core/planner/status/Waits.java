@@ -107,6 +107,18 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
                       .intersects(
                           collection.missingFrom(
                               collection.active((other, _) -> !other.isStalled())));
+              long waitedMs = replica.stalledMs() + Timing.STALL_MS;
+              if (trouble.wholeEngine()) {
+                findings.add(
+                    Weight.blockingIf(needed),
+                    Cause.LOAD_STALLED,
+                    "node %s waits for its engine: %s".formatted(replica.node().id(), detail),
+                    "see the engine's lines in that node's log; the node starts it again by itself",
+                    Place.at(null, replica.node().id()),
+                    0,
+                    waitedMs);
+                return;
+              }
               findings.add(
                   Weight.blockingIf(needed),
                   Cause.LOAD_STALLED,
@@ -117,7 +129,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
                       : "check the store, and the node's link and disk; the load is being retried",
                   new Place(shardOf(object), replica.node().id(), object.id()),
                   object.length(),
-                  replica.stalledMs() + Timing.STALL_MS);
+                  waitedMs);
             });
   }
 
