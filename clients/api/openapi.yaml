@@ -1488,7 +1488,7 @@ components:
         offset:
           description: >-
             How many hits to skip. They count towards a page's 8 MiB of rows. Not with cursor.
-            With `group_by` or `vector`, they also count towards its 8 MiB of sort values and groups.
+            With `group_by` or `vector`, they also count towards its 8 MiB of sort values.
           type: integer
           minimum: 0
           maximum: 10000

@@ -15,6 +15,6 @@
 | One index for all of a node's segments. | Each write with a new value would have it built again. |
 | Sum the copies' counts at the entry, so that all placements refuse alike. | Shards share values, so that needs a sketch in every part, only to refuse searches that can be answered. |
 
-**Cost.** Past 32 MiB of stored values, the first search of each version merges them, and a segment asks the index of each segment that it shares values with. A million rows with 7 MiB of different values in 27 segments took 1.8 s at the first search, 0.3 to 0.4 s after each write, and 10 to 40 ms otherwise, in one run on a busy machine. A collection that is past the limit is now answered while no node holds 32 MiB of it.
+**Cost.** Past 32 MiB of stored values, the first search of each version merges them, and a segment asks the index of each segment that it shares values with. A million rows with 7 MiB of different values in 27 segments took 1.8 s at the first search, 0.3 to 0.4 s after each write, and 10 to 40 ms otherwise, in one run on a busy machine. A collection that is past the limit is now answered while no node holds 32 MiB of it, which is [FIND-20](FIND-20.md).
 
 **Test.** In `KeywordQueryTest`, `aValueThatManySegmentsHaveCountsOnce` compares hits and scores with those of the same rows under short values, and `aCopyWithFewOfTheShardsHasTheWholeLimit` is the second case. Both failed without the fix. The two million names are still refused at once.

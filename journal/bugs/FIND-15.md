@@ -15,6 +15,6 @@
 
 **Cost.** Such a search takes up to 23 rounds: 0.5 to 2.2 s in the tester's script, where it had ended the node. An entry runs one at a time for each collection.
 
-A search with `group_by` or `vector` has no cursor, so it gets `too_large` past 8 MiB of sort values and groups. That is a new limit. It takes over 760 bytes for each hit at the deepest page. A part is refused by the values that it holds, so a search that is close to this limit, and whose values differ much in length, may pass under one placement and not under another.
+A search with `group_by` or `vector` has no cursor, so it gets `too_large` past 8 MiB of sort values. That is a new limit, which is [FIND-19](FIND-19.md).
 
 **Test.** `LongSortValuesTest`, seven of whose eight cases failed without the fix.

@@ -1,6 +1,8 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.model.Sha256;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.apache.lucene.internal.hppc.LongCursor;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.store.DataInput;
@@ -19,6 +21,9 @@ public final class Groups {
   /** What a value takes in the set, at its emptiest. */
   public static final int VALUE_BYTES = 3 * Long.BYTES;
 
+  /** Beside the longest ids, the deepest page's keys of this length are within its limit. */
+  private static final int MAX_KEY_BYTES = 128;
+
   private final LongHashSet values = new LongHashSet();
 
   /** The rows without the field, each of which is a group. */
@@ -31,6 +36,18 @@ public final class Groups {
   /** Returns whether the value is new. */
   public boolean add(byte[] value) {
     return add(hashOf(value));
+  }
+
+  /**
+   * What tells a hit's group from the others: a short value itself, or else its digest behind a
+   * byte that no UTF-8 has. The key of a key is that key.
+   */
+  public static byte[] keyOf(byte[] value) {
+    if (value.length <= MAX_KEY_BYTES) {
+      return value;
+    }
+    byte[] digest = Sha256.of(value);
+    return ByteBuffer.allocate(1 + digest.length).put((byte) 0xFF).put(digest).array();
   }
 
   /** The same in every process. */

@@ -31,7 +31,8 @@ public record Partial(
   /**
    * A hit with its position in the {@link Ordering}.
    *
-   * @param group its value of the search's {@code group_by}, if there is one
+   * @param group its value of the search's {@code group_by} or {@linkplain Groups#keyOf its key},
+   *     if there is one
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Ranked(byte[] position, Hit hit, byte @Nullable [] group) {

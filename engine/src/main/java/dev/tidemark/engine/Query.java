@@ -39,14 +39,16 @@ public final class Query {
   private final ShardSet shards;
   private final Loosening loosening;
   private final boolean listsIds;
-
-  private Query(CollectionSpec spec, SearchRequest request, @Nullable Loosening later) {
-    this(spec, request, later, false);
-  }
+  private final boolean sendsWholeGroups;
 
   private Query(
-      CollectionSpec spec, SearchRequest request, @Nullable Loosening later, boolean listsIds) {
+      CollectionSpec spec,
+      SearchRequest request,
+      @Nullable Loosening later,
+      boolean listsIds,
+      boolean sendsWholeGroups) {
     this.listsIds = listsIds;
+    this.sendsWholeGroups = sendsWholeGroups;
     this.spec = spec;
     this.request = request;
     words = words(request.query() != null ? request.query() : request.text());
@@ -96,17 +98,29 @@ public final class Query {
    * @throws TidemarkException a {@code bad_request} that names the key and field at fault
    */
   public static Query compile(CollectionSpec spec, SearchRequest request) {
-    return new Query(spec, request.check(spec), null);
+    return new Query(spec, request.check(spec), null, false, false);
   }
 
   /** The same search in a later round. */
   public Query loosened(Loosening next) {
-    return new Query(spec, request, next, listsIds);
+    return new Query(spec, request, next, listsIds, sendsWholeGroups);
   }
 
   /** The same search by filter as an {@link IdListing}. */
   public Query listingIds() {
-    return new Query(spec, request, loosening, true);
+    return new Query(spec, request, loosening, true, sendsWholeGroups);
+  }
+
+  /**
+   * The same for an entry of feature level 1, which cannot compare a group's value with its key.
+   */
+  public Query sendingWholeGroups() {
+    return new Query(spec, request, loosening, listsIds, true);
+  }
+
+  /** What a hit carries for its value of {@code group_by}. */
+  public byte[] groupOf(byte[] value) {
+    return sendsWholeGroups ? value : Groups.keyOf(value);
   }
 
   public boolean listsIds() {
@@ -194,7 +208,7 @@ public final class Query {
       nearest.filter(request.filter()).weights(request.weights());
       nearest.phrases(request.phrases()).without(request.without());
     }
-    return new Query(spec, nearest.select(List.of()).limit(fusedRows()).build(), null);
+    return derived(nearest.select(List.of()).limit(fusedRows()));
   }
 
   /** The search by vector alone that is a hybrid one's {@link Loosening.Round#NEAREST_PASSING}. */
@@ -206,7 +220,11 @@ public final class Query {
     double least = Math.max(Math.max(-1, step / SIMILARITY_STEPS), minSimilarity());
     SearchRequest.Builder near =
         request.toBuilder().query(null).boost(null).vector(vector().withMinSimilarity(least));
-    return new Query(spec, near.offset(wanted() - request.limit()).build(), null);
+    return derived(near.offset(wanted() - request.limit()));
+  }
+
+  private Query derived(SearchRequest.Builder other) {
+    return new Query(spec, other.build(), null, false, sendsWholeGroups);
   }
 
   private VectorQuery vector() {

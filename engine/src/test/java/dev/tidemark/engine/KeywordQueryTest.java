@@ -9,12 +9,14 @@ import dev.tidemark.api.Hit;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ShardSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -190,6 +192,23 @@ class KeywordQueryTest extends ShelfTest {
     seal(count, count);
 
     assertThatThrownBy(() -> shelf.search(shelf.slice(), OAK))
+        .hasMessageContaining("make it a text field");
+  }
+
+  @Test
+  @KnownBug(id = "FIND-20", fails = "Expecting code to raise a throwable")
+  void soItIsWhereEachCopyHasOneShard() {
+    int count = Limits.MAX_SEARCHED_KEYWORD_BYTES / 4_000 / 2 * 11 / 10;
+    seal(0, count);
+    seal(count, count);
+    Function<Query, List<Partial>> onFourNodes =
+        query ->
+            IntStream.range(0, 4)
+                .mapToObj(ShardSet::of)
+                .map(held -> shelf.slice(held, null).search(query, held, Shelf.noDeadline()))
+                .toList();
+
+    assertThatThrownBy(() -> Query.compile(shelf.spec(), OAK).answer(1, 1, onFourNodes))
         .hasMessageContaining("make it a text field");
   }
 

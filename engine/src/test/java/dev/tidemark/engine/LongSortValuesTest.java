@@ -10,10 +10,12 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.engine.search.Queries;
 import dev.tidemark.engine.search.SearchSteps;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,19 +25,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The values that a page is sorted by can take far more heap than the fields that it selects. */
 class LongSortValuesTest extends ShelfTest {
   private static final int ROWS = 1_200;
+  private static final String LONG = "b".repeat(Limits.MAX_KEYWORD_BYTES - 4);
 
   private Slice slice;
 
   @BeforeEach
   void fill() {
-    String start = "b".repeat(Limits.MAX_KEYWORD_BYTES - 4);
+    seal(0, ROWS, n -> LONG + "%04d".formatted(n));
+  }
+
+  private void seal(int from, int to, IntFunction<String> brand) {
     shelf.seal(
         rows(
-            IntStream.range(0, ROWS)
+            IntStream.range(from, to)
                 .mapToObj(
                     n ->
-                        "{'id':'%d','title':'oak','rev':%1$d,'brand':'%s%1$04d'}"
-                            .formatted(n, start))
+                        "{'id':'%d','title':'oak','rev':%1$d,'brand':'%s'}"
+                            .formatted(n, brand.apply(n)))
                 .toArray(String[]::new)));
     slice = shelf.slice();
   }
@@ -88,12 +94,61 @@ class LongSortValuesTest extends ShelfTest {
 
   @Test
   void aSearchThatHasNoCursorIsRefusedWhereverItsShardsAre() {
-    SearchRequest request = byFourKeys().groupBy("brand").offset(500).build();
+    SearchRequest request = byFourKeys().groupBy("brand").offset(510).build();
 
     assertThatThrownBy(() -> shelf.search(slice, request)).hasMessageContaining("sort values");
     assertThatThrownBy(() -> inSteps(request)).hasMessageContaining("sort values");
-    assertThat(inSteps(request.toBuilder().offset(300).build()).hits().getFirst().id())
-        .isEqualTo("300");
+    assertThat(inSteps(request.toBuilder().offset(500).build()).hits().getFirst().id())
+        .isEqualTo("500");
+  }
+
+  @Test
+  void longValuesOfGroupsDoNotCount() {
+    seal(ROWS, 4 * ROWS, n -> LONG + "%04d".formatted(n / 2 + ROWS / 2));
+    SearchRequest request = groupsByRev().offset(2_900).limit(3).build();
+
+    SearchResponse page = shelf.search(slice, request);
+    assertThat(page.hits()).map(Hit::id).containsExactly("4600", "4602", "4604");
+    assertThat(inSteps(request)).isEqualTo(page);
+  }
+
+  @Test
+  void anEntryOfTheFirstLevelGetsWholeGroupsAndALaterOneMergesBothForms() {
+    seal(ROWS, 2 * ROWS, n -> LONG + "%04d".formatted(n - ROWS));
+    Query query = Query.compile(shelf.spec(), groupsByRev().offset(ROWS - 1).build());
+    Query forOlder = query.sendingWholeGroups().loosened(Loosening.NONE);
+
+    Partial whole = slice.search(forOlder, ShardSet.all(2), Shelf.noDeadline());
+    Partial keys = slice.search(query, query.shards().minus(whole.shards()), Shelf.noDeadline());
+    assertThat(whole.levels().getFirst().hits())
+        .isNotEmpty()
+        .allMatch(hit -> hit.group().length == Limits.MAX_KEYWORD_BYTES);
+    assertThat(query.merge(1, 1, List.of(whole, keys)).hits()).map(Hit::id).containsExactly("1199");
+  }
+
+  @Test
+  @KnownBug(id = "FIND-19", fails = "sort values")
+  void aGroupedPageWithNineMegabytesOfSortValuesIsAnswered() {
+    SearchRequest request = byFourKeys().groupBy("brand").offset(550).limit(1).build();
+
+    assertThat(inSteps(request).hits()).map(Hit::id).containsExactly("550");
+  }
+
+  @Test
+  @KnownBug(id = "FIND-19", fails = "sort values")
+  void aPartIsNotRefusedForValuesThatAreOnNoPage() {
+    seal(ROWS, 2 * ROWS, n -> LONG + "%04d".formatted(n));
+    seal(2 * ROWS, 2 * ROWS + 750, n -> "a" + n);
+    SearchRequest request = byFourKeys().groupBy("brand").offset(749).limit(1).build();
+
+    assertThat(inSteps(request).hits()).map(Hit::id).containsExactly("3149");
+  }
+
+  private static SearchRequest.Builder groupsByRev() {
+    return SearchRequest.builder()
+        .groupBy("brand")
+        .sort(List.of(Sort.asc("rev")))
+        .select(List.of("rev"));
   }
 
   private SearchResponse inSteps(SearchRequest request) {

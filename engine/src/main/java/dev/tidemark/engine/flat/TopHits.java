@@ -324,7 +324,7 @@ final class TopHits {
       var parts = new Ordering.Parts(values, rows.id(row));
       byte[] position = query.ordering().position(parts);
       byte[] value = groups == null ? null : groups.value(groups.lowest(row));
-      BytesRef group = value == null ? null : new BytesRef(value);
+      BytesRef group = value == null ? null : new BytesRef(query.groupOf(value));
       Candidate rival = group == null ? null : byGroup.get(group);
       rival = rival == null && best.size() == limit ? best.element() : rival;
       if (rival != null) {

@@ -197,7 +197,7 @@ public final class Merge {
     var seen = new HashSet<ByteBuffer>();
     for (int at = 0, groups = 0; at < ranked.size() && groups < query.wanted(); at++) {
       Ranked hit = ranked.get(at);
-      boolean leads = hit.group() == null || seen.add(ByteBuffer.wrap(hit.group()));
+      boolean leads = hit.group() == null || seen.add(ByteBuffer.wrap(Groups.keyOf(hit.group())));
       groups += leads ? 1 : 0;
       if (leads || at < ungrouped) {
         kept.add(hit);
@@ -245,9 +245,9 @@ public final class Merge {
     if (bytes > Limits.MAX_PAGE_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,
-          "with group_by or vector, the sort values and groups of a page, with those that offset skips, take at most "
+          "with group_by or vector, the sort values of a page, with those that offset skips, take at most "
               + Limits.MAX_PAGE_BYTES
-              + " bytes: lower offset or limit, or use keywords that are shorter");
+              + " bytes: lower offset or limit, or sort by keywords that are shorter");
     }
   }
 
