@@ -24,8 +24,4 @@ On a real node of 16 MiB with four shards, 57 segments became 50, and the node w
 
 **Tests.** `PackingTest`, whose three cases on one node fail without the fix, `GrowingRewriteTest.thoseRowsFitHoweverTheirSegmentsAreCut`, and `JobTest.aJobThatPacksFillsEachOutputAcrossShards` for the real worker.
 
-## What it costs a rollback
-
-A tester found a rollback that 367849ef takes and this code refuses. On nodes of 16 MiB, a collection of 45% shared most of its files with a checkpoint of 52%. A neighbour filled the nodes, and the refusals had the collection's segments joined and packed. It then shared little with the checkpoint, and the two did not fit together even once the neighbour was dropped.
-
-Packing nothing while the collection's own rollback is refused was tried, and did not help: the neighbour's refused writes had already done it. Sparing every segment that a checkpoint has would bring this bug back for any collection with one. So it stays. The refusal is the documented one, that a rollback needs memory for the old and new rows together, and any compaction can bring it about.
+**A regression.** Packing cost a rollback that 367849ef took. That is [MEM-41](MEM-41.md), whose fix leaves this bug in the segments that a checkpoint has.

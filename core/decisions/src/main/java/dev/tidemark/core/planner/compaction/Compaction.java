@@ -219,6 +219,7 @@ public final class Compaction {
         && last.state().counters().equals(state.counters())
         && last.state().waiting().size() == state.waiting().size()
         && last.state().spec().equals(state.spec())
+        && last.state().checkpoints().size() == state.checkpoints().size()
         && last.state().placement().serving().equals(state.placement().serving());
   }
 

@@ -2,10 +2,12 @@ package dev.tidemark.core.planner.compaction;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +30,11 @@ import java.util.stream.Stream;
  *
  * <p>Each run leaves fewer segments that are not full, or segments of fewer shards, so this comes
  * to an end.
+ *
+ * <p>A rollback needs room for each segment that the collection no longer shares with its
+ * checkpoint. A neighbour's refused writes had all of them packed for a few percent, and the
+ * rollback then never fitted ({@code PackingTest}). So those are not packed, and only what
+ * compactions have left, where overhead may be most of the charge, is joined or made narrower.
  */
 final class Scraps {
   /**
@@ -45,6 +53,9 @@ final class Scraps {
   private final Segments segments;
   private final FullSegments full;
 
+  /** The rows objects of the collection's checkpoints. */
+  private final Set<StoredObject> inCheckpoints;
+
   /** A worker would cut a larger output by shard. */
   private final long maxCharge;
 
@@ -53,6 +64,11 @@ final class Scraps {
   private Scraps(Segments segments, FullSegments full) {
     this.segments = segments;
     this.full = full;
+    inCheckpoints =
+        segments.situation.state().checkpoints().stream()
+            .flatMap(checkpoint -> checkpoint.rows().pieces().stream())
+            .map(piece -> piece.content().rows())
+            .collect(toSet());
     maxCharge = segments.situation.rules().maxSegmentBytes() / 16 * 15;
   }
 
@@ -62,6 +78,8 @@ final class Scraps {
     Map<Kind, List<Piece>> kinds =
         idle.stream()
             .filter(piece -> Segments.overheadMatters(piece, Segments.length(piece)))
+            .filter(
+                it -> it.segment().origin() == Segment.Origin.COMPACT || !scraps.isInCheckpoint(it))
             .sorted(Comparator.comparingInt(piece -> piece.shards().first()))
             .collect(groupingBy(scraps::kindOf, LinkedHashMap::new, toList()));
     List<List<Piece>> left = kinds.values().stream().map(scraps::join).toList();
@@ -70,6 +88,10 @@ final class Scraps {
       kinds.forEach(scraps::pack);
     }
     return scraps.runs;
+  }
+
+  private boolean isInCheckpoint(Piece piece) {
+    return inCheckpoints.contains(piece.content().rows());
   }
 
   private Kind kindOf(Piece piece) {
@@ -121,7 +143,8 @@ final class Scraps {
    * becomes a full segment and a remainder, which shrinks until it fits beside its neighbour.
    */
   private void pack(Kind kind, List<Piece> alike) {
-    List<Piece> open = alike.stream().filter(piece -> !isFull(piece)).toList();
+    List<Piece> open =
+        alike.stream().filter(piece -> !isFull(piece) && !isInCheckpoint(piece)).toList();
     for (int from = 0, to; from < open.size(); from = to) {
       to = from + 1;
       while (to < open.size() && touch(open.get(to - 1), open.get(to))) {
