@@ -177,15 +177,37 @@ class WakeRoomTest {
 
   @Test
   void aSleeperWakesHoweverManyFieldsItHasGained() {
-    rig.addNodes(1, 4 * MB);
+    sleeperOfManySegments(8 * MB);
+    addManyTextFields();
+    rig.restart("n1", 4 * MB);
+
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aSleeperTakesNeitherFieldsNorRowsInTheRoomOfTheIndexesThatItsRewritesAdd() {
+    sleeperOfManySegments(4 * MB);
+
+    assertThatThrownBy(this::addManyTextFields).hasMessageContaining("this field's indexes");
+    var lines = List.of(new ShardLines(0, new byte[50_000], 1, 0, 0, 0));
+    assertThatThrownBy(
+            () -> rig.call(Call.Append.of(rig.state("sleeper").spec(), write(false), lines)))
+        .hasMessageContaining("must be built as a seal");
+    rig.call(new Call.AddField("sleeper", Field.of("price", FieldType.LONG), null));
+    assertThat(wakes("sleeper")).isTrue();
+  }
+
+  private void sleeperOfManySegments(long budget) {
+    rig.addNodes(1, budget);
     rig.call(new Call.Create(onDemand(60, 1), 0));
     rig.write("sleeper", 30_000);
+  }
+
+  private void addManyTextFields() {
     for (int each = 0; each < 40; each++) {
       var field = Field.of("t" + each, FieldType.TEXT);
       rig.call(new Call.AddField("sleeper", field, IndexSettings.Text.named("folded")));
     }
-
-    assertThat(wakes("sleeper")).isTrue();
   }
 
   @Test

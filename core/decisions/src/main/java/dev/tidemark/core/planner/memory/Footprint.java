@@ -520,11 +520,13 @@ public final class Footprint {
   long patchRoom(long built, ShardSet placed) {
     long toBuild =
         collection.isWaking() ? Math.max(0, storedPatchRoom(placed) - PATCHED_COPIES * built) : 0;
+    CollectionSpec spec = collection.state().spec();
+    // A wake does not ask for the missing indexes, so with them in its share no copy would fit.
     return (PATCHED_COPIES - 1) * built
         + toBuild
         + patchRoom(waitingPatches(), placed)
-        + tailRebuilt(collection.state().spec().indexes(), placed)
-        + missingIndexRoom(collection.state().spec(), placed);
+        + tailRebuilt(spec.indexes(), placed)
+        + (spec.onDemand() ? 0 : missingIndexRoom(spec, placed));
   }
 
   /**
@@ -534,8 +536,7 @@ public final class Footprint {
    */
   long missingIndexRoom(CollectionSpec spec, ShardSet placed) {
     Weight weight = ofNewest(placed);
-    // A sleeper takes deletes without room, and with this room in its share it could not wake.
-    return spec.opaque() || spec.onDemand()
+    return spec.opaque()
         ? 0
         : TailCharge.OBJECT_BYTES
             * Math.max(0, weight.segments() * spec.indexes().size() - weight.indexes());

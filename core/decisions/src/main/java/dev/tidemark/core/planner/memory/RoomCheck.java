@@ -102,12 +102,22 @@ record RoomCheck(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
     Intake intake = growth instanceof Growth.Write write ? write.intake() : Intake.ROWS;
     return switch (intake) {
       case ROWS, TOMBSTONES ->
-          room.allows(after, intake)
+          room.allows(intake == Intake.ROWS ? rewritten(after, growth) : after, intake)
               || (after.whole() <= before.whole()
                   && (!(growth instanceof Growth.Edition) || room.hasRoomForOneCopy(after)));
       case REVISED_DELETES -> room.keepsLastCopy(before, after);
       case DELETES -> true;
     };
+  }
+
+  /**
+   * What a sleeper needs once its segments have indexes for its added fields. Without that room no
+   * rewrite could free what its deletes add, and it stopped waking ({@code WakeRoomTest}).
+   */
+  private Need rewritten(Need need, Growth growth) {
+    return growth instanceof Growth.Edition
+        ? need
+        : need.plus(shards -> footprint.missingIndexRoom(need.spec(), shards), 0);
   }
 
   /** Keeps the room that an on-demand collection needs to wake after a record that fits. */
