@@ -256,8 +256,9 @@ public final class LiveRows {
 
   private static IdWalk walk(int shard, List<PieceRows> leading, List<PieceRows> others) {
     leaveOutLonePieces(shard, leading, others);
-    if (others.isEmpty()) {
-      // An id that only one piece has needs no visit, so the largest piece need not be read.
+    if (others.isEmpty() && leading.stream().noneMatch(PatchedRows::owns)) {
+      // An id that only one piece has needs no visit, so the largest piece need not be read. But
+      // a patched row gives way only to a piece that is seen to be new (RewriteSizeTest).
       leading.stream()
           .filter(LiveRows::isWhole)
           .max(Comparator.comparingInt(rows -> rows.rowsIn(shard)))

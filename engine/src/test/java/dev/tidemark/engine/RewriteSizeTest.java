@@ -185,6 +185,23 @@ class RewriteSizeTest extends EditingTest {
   }
 
   @Test
+  void aNodeGivesUpItsPatchedRowOnceThatIsStoredThoughItsLastWriteHasGone() throws IOException {
+    write("{'id':'a','title':'oak'}");
+    write("{'id':'a','_patch':true,'title':'elm'}");
+    List<Piece> earlier = List.copyOf(shelf.pieces);
+    write("{'id':'a','_delete':true,'_if':[{'field':'rev','eq':2}]}");
+    Slice patched = shelf.slice();
+    shelf.compact(piece -> !earlier.contains(piece), ALL, true);
+    write("{'id':'b'}");
+    compactAll();
+
+    Slice stored = shelf.slice(ALL, patched);
+
+    assertThat(all(stored)).containsExactly("a {'title':'elm'}", "b {}");
+    assertThat(stored.liveRows().patched()).isEmpty();
+  }
+
+  @Test
   void aSealOfSmallRowsShrinksWhenAFewAreDeleted() throws IOException {
     finalizeUpgrade();
     write(each(n -> "'rev':" + n));
