@@ -101,23 +101,6 @@ public record FirstCopies(
             .min(Comparator.comparingLong(way -> lack(need, way)))
             .orElseThrow(FirstCopies::nodesAreNotUp);
     if (lack(need, best) > 0) {
-      List<Ledger> open =
-          planner.nodes().stream()
-              .filter(node -> node.isOpen() && node.info().canServe(need.spec()))
-              .map(ledgers::of)
-              .toList();
-      var order = new java.util.ArrayList<>(open);
-      for (int turn = 0; turn < 2 * open.size(); turn++) {
-        List<Copy> tight =
-            need.place(
-                need.copiesOn(open),
-                turn % 2 == 0 ? order : order.reversed(),
-                node -> node.room(Ledger.Line.TOMBSTONES, need.largestSegment()));
-        if (!tight.isEmpty()) {
-          return tight;
-        }
-        java.util.Collections.rotate(order, turn % 2);
-      }
       throw noRoom(need, "the query nodes lack " + lack(need, best) + " bytes for its copies");
     }
     return best;
