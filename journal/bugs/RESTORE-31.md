@@ -8,6 +8,8 @@
 
 **Cause.** After the drop, other collections spread over the freed room. The restored one must then be split otherwise than its segments were cut, and a segment that spans a split is charged to both nodes. The restore's check also counts both ends of a move, and starts no move itself.
 
-**Why it is open.** It was found just before the release, and no fix was built. A refused restore could count as demand, so that shards move away for it.
+**An attempt.** With ten seeds of the simulator it was refused ten times, lacking 47 KB to 903 KB. `5f1796fd` then tried to give each node the longest run of shards that fits its last line, in every rotation of the nodes. Six of the ten fitted. We took it back: it would have hidden the test and left the bug, it searches on the planner's thread, and its splits can put both copies of a shard on one machine.
 
-**Test.** `CollectionRestoreTest.fullNodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread` is expected to fail. It was not run on real processes.
+**Why it is open.** A shard there takes about 700 KB, which is more than the nodes have to spare, so we believe that the other four fit only if other collections move. A refused restore would have to count as demand for a collection that the catalog does not have, and the command would have to wait for those moves. That was too large a change just before the release.
+
+**Test.** `CollectionRestoreTest.fullNodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread` is expected to fail. It is marked as a race, so it is also allowed to pass if a change to the simulator's draws makes it fit. The class's other test of full nodes passed with all ten seeds. It was not run on real processes.

@@ -12,4 +12,6 @@ In 28 rounds of the same loop this happened twice, and every round settled.
 
 **Cost.** Such a version is late by 5 s, and those outputs are loaded twice.
 
+**Why it is a timer.** Two rules were reasoned about, and neither was built. Staging nothing in the room for patches would also stop the outputs that settle them. Giving the room back at once would do so whenever the ledger's estimate is short, also when the open would succeed, and would load those outputs twice each time. An exact rule needs the node to report an open that lacks room.
+
 **Test.** `PatchesBehindRewritesTest`.
