@@ -45,4 +45,4 @@ A model that tested this fix stopped three members in turn under load, and put o
 
 **Cost.** A follower's stop may also take one write to the store, and at most 2 s. Its part overlaps the leader's next.
 
-**Tests.** In `StartCheckTest`, `soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst` failed before, and `aFollowerThatStopsOverlapsItsLeadersPartsAndHarmsNone` and `oneThatIsEvictedOrHasJustStartedCompletesNothing` are new. On real processes, five stops with the leader first, second or last lost none of 3,570 writes.
+**Tests.** In `StartCheckTest`, `soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst` failed before, and `aFollowerThatStopsOverlapsItsLeadersPartsAndHarmsNone` and `oneThatIsEvictedOrHasJustStartedCompletesNothing` are new. On real processes, five stops with the leader first, second or last lost none of 3,570 writes. Without the fix, the same script lost 58 of 182 with the leader last.

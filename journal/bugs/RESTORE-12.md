@@ -32,4 +32,4 @@ No timer chooses the level now. After 3 s the coordinators admit their nodes and
 
 If the leader changes during such a wait, the cluster stays at the lowest level until `upgrade finalize`. A backup of a higher level is refused until the look has ended.
 
-`ArchiveTest.theyLearnItFromASlowStoreToo` failed before. `FirstLevelTest` has a node that joins during the look, and a create while the store is down.
+`ArchiveTest.theyLearnItFromASlowStoreToo` failed before. `FirstLevelTest` has a node that joins during the look, and a create while the store is down. On real processes with 4 s for each request, the old release's node served both rows after the restore, and was refused without the fix.
