@@ -17,14 +17,17 @@ A tester found that a scheduled backup of the same collection lifted the refusal
 | Refuse in any cluster. | It was built first, as "Refuse the steps of a move that would leave something behind". A cluster without cells moves nothing, so its programs would break for no gain. |
 | Record it only at the move's trial restore. | That would spare repairs, but lose the writes of whoever skips the step. |
 | Let a check with `restore --as` lift it, as the sign of a repair. | One who moves a collection may check the backup in the same way. |
-| Let a backup of the whole cell record it too. | Every drop in a service with nightly backups would need the flag, and no manual moves by such a backup. |
 
 **Cost.** Each try of `--drop` holds writes back for up to 2 s, as any drop does. With cells, a program that backs up single collections, writes to them and drops them must pass `discard_changes`. So must one that drops an own engine's collection after such a backup and a restart of the coordinators, which moves its numbers.
 
-**What it leaves.** A plain drop does not notice a backup of the whole cell. `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` shows that, and is expected to fail. It is refused while there are drafts. The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
+**What it leaves.** The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
 
 **Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aMoveThatEndsWithAPlainDropLosesNoWrite`, which was expected to fail and now expects the refusal. `MovedNameTest.aDropThatWouldLoseWritesSinceTheBackupMustSaySo` adds a change of leader.
 
 **Two places with one name.** A tester lifted the refusal by a backup to another S3 server with the same bucket and prefix. A location's name now has its server (`BackupLocationTest`). The same path on two machines was still one place, so a backup of one collection now also leaves a random id in its location (`soIsTheSamePathOnAnotherMachine`). A copy of a backup has that id too, so a copy at the same path on another machine still passes for its original.
 
 **Checkpoints and settings.** The record had only the last write, so a plain drop lost a newer checkpoint or field. It now has a digest of the last write, the definition, the copies, the quota, the residency and the checkpoints that do not expire (`DropAfterBackup.contentsOf`). `MovedNameTest.soMustOneThatWouldLoseACheckpointOrAField` failed before.
+
+**A backup of the whole cell.** At first it recorded nothing, since no manual moves by one. But `restore --collection` takes one, and `CollectionRestoreTest` moved a collection so, and left its draft behind. The catalog cannot tell that drop from one after a nightly backup, so now both are refused. With cells, a whole backup records each collection whose record would change, 200 in a call, and a dormant one stays dormant.
+
+That costs much. In a service with cells and scheduled backups, nearly every drop of a collection in use needs `discard_changes`, which the clients of 0.5.0 cannot send. So does a plain drop in a move, as its backup is in a second place: use `backup --drop`. `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` failed before. `CollectionRestoreTest` now expects the refusal, and then discards its draft.
