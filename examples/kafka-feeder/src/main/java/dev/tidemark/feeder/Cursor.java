@@ -61,7 +61,8 @@ final class Cursor {
     settings.setProperty(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     settings.setProperty(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
     settings.putAll(more);
-    return new KafkaConsumer<>(settings, new StringDeserializer(), limit);
+    return Bootstrap.onceResolved(
+        () -> new KafkaConsumer<>(settings, new StringDeserializer(), limit));
   }
 
   /**

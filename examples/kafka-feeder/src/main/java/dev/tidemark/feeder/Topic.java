@@ -44,7 +44,7 @@ final class Topic {
     settings.putAll(kafka);
     // Unlike a consumer, Admin refuses one that is below request.timeout.ms.
     settings.remove(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
-    Admin admin = Admin.create(settings);
+    Admin admin = Bootstrap.onceResolved(() -> Admin.create(settings));
     var brokers = new Brokers(kafka);
     return () -> new Topic(name, admin, brokers::ask);
   }
