@@ -2555,7 +2555,7 @@ components:
           type: boolean
           default: false
           description: >-
-            With cells, a collection that has changed since a backup of it alone needs this.
+            With cells, a collection that has changed since a backup needs this.
 
     ForgetCellRequest:
       type: object

@@ -15,3 +15,5 @@
 **A line's `_if`** had the same fault, and a tester deleted 9 of 10 rows by it. A node or worker now refuses that in a new line too, and still reads saved ones as before: see `norTheConditionOfANewLine`. The Kafka feeder logs and skips such a record, as it does any bad one.
 
 The TypeScript client's `write` and `writeAt` still dropped an `undefined` bound in `_if`, as another tester found. They now refuse it: see "nor does it widen a line's condition" in `client.test.ts`, which failed without the fix. `"_if": null` stays no condition, since programs write unset keys as null, and [the manual](../../docs/rows.md) says so.
+
+JSON also drops a function or a symbol, so `lt: Date.now` without its parentheses deleted nine of a third tester's ten rows. The client now refuses those too. "nor does a bound that is a function or a symbol" failed without that.

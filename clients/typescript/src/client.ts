@@ -228,7 +228,7 @@ export class Tidemark {
     return this.#redefine(collection, "PUT", definition);
   }
 
-  /** With cells, one that has changed since a backup of it alone needs `discard_changes`. */
+  /** With cells, one that has changed since a backup needs `discard_changes`. */
   drop(collection: string, options?: Schemas["DropRequest"]): Promise<CollectionStatus> {
     return this.#orderOf(collection).enqueue(ANY_ROW, (timeoutMs) =>
       this.#redefine(collection, "DELETE", options, timeoutMs),
@@ -457,12 +457,15 @@ function badRequest(message: string): TidemarkError {
   return new TidemarkError("bad_request", message, false);
 }
 
-/** JSON leaves out a condition that is `undefined`, and a change would then take more rows. */
+/** JSON leaves out a condition of these types, and a change would then take more rows. */
+const NOT_IN_JSON = new Set(["undefined", "function", "symbol"]);
+
 function requireSet(filter: object): void {
   for (const [key, value] of Object.entries(filter)) {
-    if (value === undefined && /^(eq|in|gte?|lte?|exists)$/.test(key)) {
+    if (NOT_IN_JSON.has(typeof value) && /^(eq|in|gte?|lte?|exists)$/.test(key)) {
+      const what = value === undefined ? "undefined" : `a ${typeof value}`;
       const why = "Leave it out if the change is to go without that condition";
-      throw new TidemarkError("bad_request", `filter: ${key} is undefined. ${why}`, false);
+      throw new TidemarkError("bad_request", `filter: ${key} is ${what}. ${why}`, false);
     }
     if (typeof value === "object" && value !== null) requireSet(value);
   }

@@ -343,3 +343,13 @@ test("nor does it widen a line's condition", async (t) => {
   await assert.rejects(client.writeAt("a", rows, { source: "s", position: 1 }), /lt is undefined/);
   assert.equal(await client.write("a", [{ id: "x", lt: undefined, _if: undefined } as never]), 1);
 });
+
+test("nor does a bound that is a function or a symbol", async (t) => {
+  const node = await scripted(t, reply(200, { change: 1 }));
+  const client = new Tidemark({ urls: [node.url] });
+
+  for (const lt of [Date.now, Symbol()]) {
+    const filter = [{ field: "seen", gte: 1, lt }] as never;
+    await assert.rejects(client.deleteWhere("a", filter), /lt is a (function|symbol)/);
+  }
+});
