@@ -33,3 +33,5 @@ The visits now end before an audit, and go on after it. Any refusal of an audit 
 A search may run for 10 s, whatever its `timeout_ms`, and this one takes its steps one after another. The tests' servers lack the optimising compiler, and on three nodes it then took 8 to 11 s of CPU time. So the test asserted a speed.
 
 Its nodes now have that compiler, as real ones do. The rows, searches, heaps and checks are the same. With both forms side by side on three busy cores, the earlier one had five timeouts, and the new one none: it took 6.5 s at first, and in other runs 3 to 5 s once warm. A machine that stays about three times slower than that would still fail it.
+
+`SearchLimitsTest` had not failed, but it sends each search only once, and its query of 64 words took up to 8.4 s. Its nodes have that compiler too. Side by side, that query took 3.8 to 8.4 s without it and 1.8 to 5.6 s with it. The nodes' peak was 317 MiB, of the 906 that the test allows.

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the tests get their clusters. Data and logs stay in {@code target/clusters}. */
 final class Clusters {
+  /**
+   * Gives a process the optimising compiler, as real ones have. Without it a search at the limits
+   * takes most of the 10 s that it may run, and times out on a busy machine.
+   */
+  static final String OPTIMISING = "-XX:TieredStopAtLevel=4";
+
   private static @Nullable LocalCluster shared;
 
   private Clusters() {}

@@ -42,16 +42,12 @@ class LimitsOnAnyNodesTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<String> words = list(500, _ -> letters(15));
 
-  /**
-   * Its nodes have the optimising compiler, as real ones do. Without that, the deepest page by long
-   * keywords takes nearly all of the 10 s that a search may run, and a busy machine fails it.
-   */
   @AutoClose
   private final LocalCluster cluster =
       Clusters.named("limits-on-any-nodes")
           .nodes(3)
           .memory(100 << 20)
-          .jvmFlags(Role.NODE, "-XX:MaxRAM=700m", "-XX:TieredStopAtLevel=4")
+          .jvmFlags(Role.NODE, "-XX:MaxRAM=700m", Clusters.OPTIMISING)
           .start();
 
   @AutoClose private final TidemarkClient client = Clusters.client(cluster);

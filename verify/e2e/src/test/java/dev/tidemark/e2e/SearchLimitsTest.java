@@ -90,6 +90,7 @@ class SearchLimitsTest {
                 .memory((long) BUDGET_MIB << 20)
                 .jvmFlags(
                     Role.NODE,
+                    Clusters.OPTIMISING,
                     "-XX:MaxRAM=" + MACHINE_MIB + "m",
                     "-Xmx" + MACHINE_MIB * 2 / 5 + "m")
                 .start();
