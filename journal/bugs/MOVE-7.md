@@ -17,10 +17,11 @@ A tester found that a scheduled backup of the same collection lifted the refusal
 | Refuse in any cluster. | It was built first, as "Refuse the steps of a move that would leave something behind". A cluster without cells moves nothing, so its programs would break for no gain. |
 | Record it only at the move's trial restore. | That would spare repairs, but lose the writes of whoever skips the step. |
 | Let a check with `restore --as` lift it, as the sign of a repair. | One who moves a collection may check the backup in the same way. |
+| Let a backup of the whole cell record it too. | Every drop in a service with nightly backups would need the flag, and no manual moves by such a backup. |
 
 **Cost.** Each try of `--drop` holds writes back for up to 2 s, as any drop does. With cells, a program that backs up single collections, writes to them and drops them must pass `discard_changes`. So must one that drops an own engine's collection after such a backup and a restart of the coordinators, which moves its numbers.
 
-**What it leaves.** The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
+**What it leaves.** A plain drop does not notice a backup of the whole cell. `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` shows that, and is expected to fail. It is refused while there are drafts. The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
 
 **Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aMoveThatEndsWithAPlainDropLosesNoWrite`, which was expected to fail and now expects the refusal. `MovedNameTest.aDropThatWouldLoseWritesSinceTheBackupMustSaySo` adds a change of leader.
 
@@ -28,6 +29,4 @@ A tester found that a scheduled backup of the same collection lifted the refusal
 
 **Checkpoints and settings.** The record had only the last write, so a plain drop lost a newer checkpoint or field. It now has a digest of the last write, the definition, the copies, the quota, the residency and the checkpoints that do not expire (`DropAfterBackup.contentsOf`). `MovedNameTest.soMustOneThatWouldLoseACheckpointOrAField` failed before.
 
-**A backup of the whole cell.** At first it recorded nothing, since no manual moves by one. But `restore --collection` takes one, and `CollectionRestoreTest` moved a collection so, and left its draft behind. The catalog cannot tell that drop from one after a nightly backup, so now both are refused. With cells, a whole backup records each collection whose record would change, 200 in a call, and a dormant one stays dormant.
-
-That costs much. In a service with cells and scheduled backups, nearly every drop of a collection in use needs `discard_changes`, which the clients of 0.5.0 cannot send. So does a plain drop in a move, as its backup is in a second place: use `backup --drop`. `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` failed before. `CollectionRestoreTest` now expects the refusal, and then discards its draft.
+**An attempt for backups of the whole cell.** 9b055998 had such a backup record every collection, and the expected failure then passed. But the catalog cannot tell a move's drop from an ordinary one after a nightly backup. So with cells nearly every drop of a collection in use got 409, and the released clients, which cannot send `discard_changes`, could not drop one at all. Programs would also learn to pass it always, which would void the refusal in real moves. No manual moves by a backup of the whole cell, so we judged that new bug the worse one, and took the attempt back.

@@ -140,7 +140,7 @@ class Tidemark:
         return self._redefine(collection, "PUT", {"fields": fields, **more})
 
     def drop(self, collection: str, discard_changes: bool = False) -> Json:
-        """With cells, one that has changed since a backup needs `discard_changes`."""
+        """With cells, one that has changed since a backup of it alone needs `discard_changes`."""
         body = {"discard_changes": True} if discard_changes else None
         return self._redefine(collection, "DELETE", body)
 

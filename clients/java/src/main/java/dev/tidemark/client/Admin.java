@@ -79,7 +79,7 @@ public final class Admin {
     return dropAt(collection, cell, null);
   }
 
-  /** Drops it even if it has changed since a backup. */
+  /** Drops it even if it has been written since a backup of it alone. */
   public CollectionStatus dropDiscardingChanges(String collection, @Nullable String cell) {
     return dropAt(collection, cell, new DropRequest(true));
   }

@@ -65,9 +65,7 @@ class CollectionRestoreTest {
       Object[] restore = {"restore", dir.resolve("first"), "--collection=shop"};
       assertThat(first.fails(restore)).contains("collection shop exists");
       assertThat(second.fails(restore)).contains("in use in cell first");
-      Eventually.holds(
-          () -> assertThat(inFirst.call("DELETE", SHOP, "").body()).contains("has drafts"));
-      ok(inFirst, "DELETE", SHOP, "{\"discard_changes\": true}");
+      ok(inFirst, "DELETE", SHOP, "");
       assertThat(second.json(restore).get("drafts_left_out")).hasSize(1);
 
       for (Http through : List.of(inFirst, inSecond)) {

@@ -9,6 +9,7 @@ import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
@@ -157,6 +158,7 @@ class MovedCollectionTest {
   }
 
   @Test
+  @KnownBug(id = "MOVE-7", fails = "the drop")
   void norDoesAMoveByABackupOfTheWholeCell() {
     create("whole", "cell2").ok();
     new Cli(

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources the position of each stream, as of the newest saved seal
  * @param ageOffset see {@link Catalog#ageOf}
  * @param furthest to be read by {@link FurthestPositions#of}
- * @param backedUp null unless a backup has recorded what it has
+ * @param backedUp null unless it has been backed up by itself
  */
 public record CollectionState(
     CollectionSpec spec,

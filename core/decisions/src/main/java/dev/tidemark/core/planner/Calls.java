@@ -463,7 +463,16 @@ final class Calls {
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
       case Call.BackedUp c -> {
-        DropAfterBackup.recordsOf(planner.catalog(), c).forEach(runtimes::note);
+        runtimes
+            .find(c.collection())
+            .filter(it -> it.state().spec().id() == c.id())
+            .ifPresent(
+                it ->
+                    it.replicas()
+                        .record(
+                            new CatalogRecord.BackedUp(
+                                c.collection(),
+                                new DropAfterBackup.Mark(c.contents(), c.location()))));
         yield true;
       }
       case Call.HoldFiles c -> {

@@ -730,11 +730,9 @@ public sealed interface Call<R> {
     }
   }
 
-  /** Says that a backup that has these collections is complete. It needs feature level 2. */
-  record BackedUp(List<Contents> collections, long location) implements Call<Boolean> {
-    /** One collection, and a digest of what the backup has of it. */
-    public record Contents(String name, long id, long digest) {}
-
+  /** Says that a backup of this collection alone is complete. It needs feature level 2. */
+  record BackedUp(String collection, long id, long contents, long location)
+      implements Call<Boolean> {
     @Override
     public Class<Boolean> replyType() {
       return Boolean.class;

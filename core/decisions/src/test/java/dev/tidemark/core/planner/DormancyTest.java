@@ -4,7 +4,6 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.CollectionSpec;
@@ -80,19 +79,6 @@ class DormancyTest {
         .hasSize(SLEEPERS - 1)
         .filteredOn(each -> each.bytes() > 0)
         .extracting(CollectionSummary::name)
-        .containsExactly("shop8");
-  }
-
-  @Test
-  void aBackupOfThemAllIsRecordedOnce() {
-    DropAfterBackup.callsAfter(rig.log.image().collections(), 1).forEach(rig::call);
-
-    assertThat(rig.log.image().collections()).allMatch(each -> each.backedUp() != null);
-    assertThat(DropAfterBackup.callsAfter(rig.log.image().collections(), 1)).isEmpty();
-    rig.write("shop8", MB);
-    assertThat(DropAfterBackup.callsAfter(rig.log.image().collections(), 1))
-        .flatMap(Call.BackedUp::collections)
-        .extracting(Call.BackedUp.Contents::name)
         .containsExactly("shop8");
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.Restore;
@@ -559,8 +560,10 @@ class MovedNameTest {
   }
 
   private static void noteBackup(Rig cell, long location) {
-    DropAfterBackup.callsAfter(List.of(Restore.essence(cell.state(SHOP))), location)
-        .forEach(cell::call);
+    CollectionState state = cell.state(SHOP);
+    cell.call(
+        new Call.BackedUp(
+            SHOP, state.spec().id(), DropAfterBackup.contentsOf(Restore.essence(state)), location));
   }
 
   private void drop(Rig cell, boolean discards) {

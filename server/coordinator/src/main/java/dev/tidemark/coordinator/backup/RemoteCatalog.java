@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
@@ -167,15 +168,21 @@ public final class RemoteCatalog implements LiveCatalog {
     patiently(() -> upload(leader(), IMPORT, packed));
   }
 
-  /** After a backup, has any drop refused that would lose later changes in a move. */
+  /** After a backup of one collection, has a drop refused that would lose later writes. */
   public void backedUp(Manifest backup, BackupLocation at) throws IOException {
-    CatalogImage image = backup.catalog();
-    if (image.level() < FeatureLevels.SECOND
-        || (backup.only() == null && image.directory() == null)) {
+    if (backup.catalog().level() < FeatureLevels.SECOND) {
       return;
     }
-    for (Call.BackedUp call : DropAfterBackup.callsAfter(image.collections(), at.identity())) {
-      patiently(() -> ask(leader(), BACKED_UP, call));
+    for (CollectionState state : backup.catalog().collections()) {
+      if (state.spec().name().equals(backup.only())) {
+        var call =
+            new Call.BackedUp(
+                state.spec().name(),
+                state.spec().id(),
+                DropAfterBackup.contentsOf(state),
+                at.identity());
+        patiently(() -> ask(leader(), BACKED_UP, call));
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.runtime;
 
-import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.jobs.Workers;
@@ -112,16 +111,6 @@ public final class Runtimes {
     return runtime != null
         ? Optional.of(runtime)
         : planner.catalog().collection(name).map(_ -> resume(name));
-  }
-
-  /** Gives no dormant collection a runtime, since a cell's backup notes every one of them. */
-  public void note(CatalogRecord.BackedUp record) {
-    CollectionRuntime runtime = byName.get(record.collection());
-    if (runtime == null) {
-      planner.record(record);
-    } else {
-      runtime.replicas().record(record);
-    }
   }
 
   public CollectionRuntime get(String name) {
