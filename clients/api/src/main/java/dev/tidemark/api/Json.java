@@ -29,34 +29,24 @@ import tools.jackson.databind.type.LogicalType;
 public final class Json {
   /** Reads requests strictly, within the limits, and writes everything. */
   public static final JsonMapper MAPPER =
-      common(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder()
-                          .maxNestingDepth(Limits.MAX_NESTING)
-                          .maxNumberLength(400)
-                          .maxNameLength(1024)
-                          .build())
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                  .build())
-          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-          .withCoercionConfig(
-              LogicalType.Textual,
-              text ->
-                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-          .build();
+      strict(
+          JsonFactory.builder()
+              .streamReadConstraints(requestLimits().build())
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .build());
 
   /**
    * For a pass over the lines of a write that nobody has checked yet. To find repeated keys, a
-   * parser keeps all of an object's, and one object of a million took twelve times its size.
+   * parser keeps all of an object's, and one object of a million took twelve times its size. A
+   * string takes up to ten times its bytes while it is built, so none is built that is far longer
+   * than an id may be. One that is skipped may have any length ({@code LineIdsTest}).
    */
   public static final JsonMapper UNCHECKED_LINES =
-      MAPPER.rebuild().disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      strict(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  requestLimits().maxStringLength(8 * Limits.MAX_ID_BYTES).build())
+              .build());
 
   /**
    * Reads replies, passing over keys that a later release may add. An engine's result may be any
@@ -76,6 +66,28 @@ public final class Json {
           .build();
 
   private Json() {}
+
+  private static StreamReadConstraints.Builder requestLimits() {
+    return StreamReadConstraints.builder()
+        .maxNestingDepth(Limits.MAX_NESTING)
+        .maxNumberLength(400)
+        .maxNameLength(1024);
+  }
+
+  private static JsonMapper strict(JsonFactory factory) {
+    return common(factory)
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+        .withCoercionConfig(
+            LogicalType.Textual,
+            text ->
+                text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                    .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                    .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+        .build();
+  }
 
   private static JsonMapper.Builder common(JsonFactory factory) {
     return JsonMapper.builder(factory)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class LineIdsTest {
@@ -38,5 +39,26 @@ class LineIdsTest {
 
     assertThat(new String(reader.getInputStream().readAllBytes(), UTF_8).lines())
         .endsWith("last", "true");
+  }
+
+  @Test
+  void noStringIsMadeOfAnIdFarPastTheLimit() {
+    String body = "{\"id\":\"a\"}\n{\"id\":\"" + "x".repeat(1 << 20) + "€\"}";
+    var lengths = new ArrayList<Integer>();
+
+    assertThat(LineIds.read(body.getBytes(UTF_8), id -> lengths.add(id.length()))).isFalse();
+    assertThat(lengths).containsExactly(1);
+  }
+
+  @Test
+  void theLongestIdIsFoundAmongLongValues() {
+    String text = "\"" + "x€\\n".repeat(100_000) + "\"";
+    String body =
+        "{\"a\":%1$s,\"b\":[%1$s,{\"id\":%1$s}],\"id\":\"%2$s\",\"c\":%1$s}"
+            .formatted(text, "\\u0069".repeat(Limits.MAX_ID_BYTES));
+    var ids = new ArrayList<String>();
+
+    assertThat(LineIds.read(body.getBytes(UTF_8), ids::add)).isTrue();
+    assertThat(ids).containsExactly("i".repeat(Limits.MAX_ID_BYTES));
   }
 }

@@ -47,6 +47,18 @@ class RevisedDeletesTest {
     }
   }
 
+  /** A long value that was built would get the first refusal, as a long id does. */
+  @ParameterizedTest
+  @CsvSource({"p, %s, 200", "p%s, short, 503"})
+  void noLongStringIsBuilt(String id, String note, int status) {
+    String body =
+        ("{\"note\":[\"" + note + "\"],\"id\":\"" + id + "\",\"_delete\":true,\"_revision\":2}")
+            .formatted("x".repeat(1 << 20));
+    try (var server = new TestServer(new FullNode())) {
+      assertThat(server.send("POST /v1/collections/shop/rows", body).status()).isEqualTo(status);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
