@@ -14,6 +14,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,16 @@ final class Rollbacks {
       boolean keeps,
       Pending waiting) {}
 
+  /** What a stage was made from, of which its name has only a part. */
+  private record Source(SavedRows rows, List<Piece> stranded, long edition) {
+    static Source of(CollectionState state, String checkpoint) {
+      return new Source(
+          Checkpoints.find(state, checkpoint).rows(),
+          state.stranded(),
+          state.newestSpec().edition());
+    }
+  }
+
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final Checkpoints checkpoints;
@@ -53,6 +64,9 @@ final class Rollbacks {
    * Each stage, and when it goes. Until then a repeat of its call resumes, or is refused at once.
    */
   private final Map<CollectionRuntime, Long> stages = new LinkedHashMap<>();
+
+  /** Of the stages that this planner began. */
+  private final Map<CollectionRuntime, Source> sources = new HashMap<>();
 
   Rollbacks(
       PlannerState planner,
@@ -81,11 +95,12 @@ final class Rollbacks {
     }
     var rollback = new Rollback(collection, checkpoint, rows, keeps, waiting);
     String published = DraftName.publishedStage(collection.name(), checkpoint, through);
+    String fixed = DraftName.stage(collection.name(), checkpoint, through);
+    dropUnlessMadeFrom(Source.of(state, checkpoint), List.of(published, fixed));
     if (keeps
         || runtimes.find(published).filter(it -> !it.unloaded().lacksRoomForGood()).isPresent()) {
       return byStage(published, rollback);
     }
-    String fixed = DraftName.stage(collection.name(), checkpoint, through);
     try {
       return byStage(fixed, rollback);
     } catch (TidemarkException refusal) {
@@ -98,6 +113,17 @@ final class Rollbacks {
                     () -> begin(new CatalogRecord.Staged(published, checkpoint, true, false))));
       }
       throw refusal;
+    }
+  }
+
+  /**
+   * A checkpoint may be set again with no write in between, and a rollback then published the stage
+   * of the earlier one ({@code StaleStageTest}). Nobody knows what an earlier planner's was made
+   * of.
+   */
+  private void dropUnlessMadeFrom(Source source, List<String> names) {
+    for (String name : names) {
+      runtimes.find(name).filter(stage -> !source.equals(sources.get(stage))).ifPresent(drop);
     }
   }
 
@@ -158,6 +184,8 @@ final class Rollbacks {
   private CollectionRuntime begin(CatalogRecord.Staged staged) {
     planner.record(staged);
     CollectionRuntime stage = runtimes.add(staged.name());
+    CollectionState owner = runtimes.get(DraftName.owner(staged.name())).state();
+    sources.put(stage, Source.of(owner, staged.checkpoint()));
     stage.replicas().wake();
     return stage;
   }
@@ -175,6 +203,7 @@ final class Rollbacks {
         stages.isEmpty() ? List.<CollectionRuntime>of() : List.copyOf(stages.keySet())) {
       if (stage.replicas().isDropped()) {
         stages.remove(stage);
+        sources.remove(stage);
       } else if (stages.getOrDefault(stage, 0L) < planner.now()) {
         drop.accept(stage);
       }
