@@ -10,6 +10,6 @@
 
 **Cost.** A full node refuses a new text or vector field with `no_room`. One that got its fields from an earlier release is not helped.
 
-**A regression.** A model that tested this fix gave a sleeper 40 text fields, and it never woke: the room was in its copy's share, and not in what a wake asks for. On-demand collections now keep no such room (`WakeRoomTest.aSleeperWakesHoweverManyFieldsItHasGained`). That left them with this bug, which is [WAKE-11](WAKE-11.md).
+**A regression.** A model that tested this fix gave a sleeper 40 text fields, and it never woke: the room was in its copy's share, and not in what a wake asks for. On-demand collections now keep no such room (`WakeRoomTest.aSleeperWakesHoweverManyFieldsItHasGained`). That left them with this bug, which is [WAKE-11](WAKE-11.md). A neighbour's fields could also keep a sleeper from waking, which is [WAKE-12](WAKE-12.md).
 
 **Test.** `RoomCheckTest.anAddedFieldNeedsRoomForAnIndexOfEachSegmentAndKeepsIt`.

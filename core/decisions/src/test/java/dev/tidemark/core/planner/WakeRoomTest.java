@@ -131,12 +131,7 @@ class WakeRoomTest {
     var unweighed =
         new CatalogRecord.Redefined(
             withSynonyms, rig.state(withSynonyms).spec().withSynonyms(groups));
-    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(unweighed)));
-    int files = rig.files;
-    rig = new Rig(rig.log);
-    rig.files = files;
-    rig.addNodes(1, MB);
-    rig.pass(10_000);
+    leadAfter(unweighed, MB);
 
     fill(() -> rig.write("feed", 10_000));
     assertThat(wakes("sleeper")).isTrue();
@@ -195,6 +190,37 @@ class WakeRoomTest {
         .hasMessageContaining("must be built as a seal");
     rig.call(new Call.AddField("sleeper", Field.of("price", FieldType.LONG), null));
     assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  void aSleeperWakesInTheRoomOfIndexesThatANeighbourWasNeverAdmittedFor() {
+    rig.addNodes(1, 8 * MB);
+    rig.create("feed", 60, 1);
+    rig.write("feed", 10_000);
+    rig.call(new Call.Create(onDemand(1, 1), 0));
+    fill(() -> rig.write("sleeper", 100_000));
+    CollectionSpec wider = rig.state("feed").spec();
+    for (int each = 0; each < 40; each++) {
+      var field = Field.of("t" + each, FieldType.TEXT);
+      wider = new Call.AddField("feed", field, IndexSettings.Text.named("folded")).applyTo(wider);
+    }
+    leadAfter(new CatalogRecord.Redefined("feed", wider), 8 * MB);
+
+    assertThat(wakes("sleeper")).isTrue();
+    rig.pass(5_000);
+    assertThat(wakes("sleeper")).as("once the room has been planned again").isTrue();
+    assertThatThrownBy(() -> rig.write("sleeper", 100_000)).hasMessageContaining("could not wake");
+    assertThatThrownBy(() -> rig.write("feed", 1_000)).isInstanceOf(TidemarkException.class);
+  }
+
+  /** Has a new planner find a record that an earlier release saved. */
+  private void leadAfter(CatalogRecord record, long budget) {
+    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(record)));
+    int files = rig.files;
+    rig = new Rig(rig.log);
+    rig.files = files;
+    rig.addNodes(1, budget);
+    rig.pass(10_000);
   }
 
   private void sleeperOfManySegments(long budget) {

@@ -93,7 +93,8 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
               patchRoom,
               kept.isEmpty() ? 0 : owed(replica, kept, ahead),
               Math.max(0, footprint.expected(kept) - saved),
-              footprint.tail().of(active.isEmpty() ? kept : active)));
+              footprint.tail().of(active.isEmpty() ? kept : active),
+              kept.isEmpty() ? 0 : footprint.indexRoom(kept)));
     }
   }
 

@@ -521,12 +521,17 @@ public final class Footprint {
     long toBuild =
         collection.isWaking() ? Math.max(0, storedPatchRoom(placed) - PATCHED_COPIES * built) : 0;
     CollectionSpec spec = collection.state().spec();
-    // A wake does not ask for the missing indexes, so with them in its share no copy would fit.
     return (PATCHED_COPIES - 1) * built
         + toBuild
         + patchRoom(waitingPatches(), placed)
         + tailRebuilt(spec.indexes(), placed)
-        + (spec.onDemand() ? 0 : missingIndexRoom(spec, placed));
+        + indexRoom(placed);
+  }
+
+  /** A wake does not ask for the missing indexes, so with them in its share no copy would fit. */
+  long indexRoom(ShardSet placed) {
+    CollectionSpec spec = collection.state().spec();
+    return spec.onDemand() ? 0 : missingIndexRoom(spec, placed);
   }
 
   /**

@@ -83,7 +83,7 @@ public final class Ledger {
   /** What nothing may be kept in, so that any sleeper can wake. See {@link WakeRoom}. */
   private long wakeRoom;
 
-  /** The part of that room which synonyms are in, and which sleepers may wake in all the same. */
+  /** The part of that room which is {@link #overlookable}, so that sleepers may wake in it. */
   private long overlooked;
 
   /** Whether more is saved than the node can hold, from then until all of it may stay. */
@@ -223,7 +223,13 @@ public final class Ledger {
 
   /** What optional claims may still take. While it is negative, they are evicted. */
   public long spare() {
-    return Math.min(roomToWake(0), capacity() - waitlist.beside() - total.kept()) - evictable();
+    return Math.min(roomToWake(0), capacity() - waitlist.beside() - keptFromSleepers())
+        - evictable();
+  }
+
+  /** What is kept, less the room for indexes that a sleeper may wake in. */
+  private long keptFromSleepers() {
+    return total.kept() - Math.min(overlooked, total.indexRoom());
   }
 
   /** What on-demand copies may take, with nothing else that is optional beside them. */
@@ -263,15 +269,23 @@ public final class Ledger {
   }
 
   /**
-   * Synonyms are on the heap, so they stop what would be added and nothing that is saved. A sleeper
-   * that was filled before they were charged could otherwise never wake ({@code WakeRoomTest}).
+   * The charges that stop what would be added, and nothing that is saved: synonyms are on the heap,
+   * and the room for missing indexes is empty. A sleeper that was filled before they were charged
+   * could otherwise never wake ({@code WakeRoomTest}).
+   */
+  long overlookable() {
+    return synonyms.bytes() + total.indexRoom();
+  }
+
+  /**
+   * Keeps at least so much room for sleepers.
    *
    * @param ownSynonyms the part of {@code bytes} that is a sleeper's own list
    */
   void keepWakeRoom(long bytes, long ownSynonyms) {
     wakeRoom = Math.max(wakeRoom, bytes);
     overlooked =
-        Math.max(overlooked, Math.clamp(-room(Line.ROWS, 0), 0, synonyms.bytes() + ownSynonyms));
+        Math.max(overlooked, Math.clamp(-room(Line.ROWS, 0), 0, overlookable() + ownSynonyms));
   }
 
   /** The least that a draft or a copy for heat lacks here for good, or 0. */
@@ -301,7 +315,9 @@ public final class Ledger {
           // It was charged when it was saved, so it lacks room only if that has since shrunk.
           case KEPT -> line - staying() - own.steady();
           // An on-demand copy leaves half a step to the tombstones of those in memory.
-          case PASSING -> line - total.kept() - (own.kept() == 0 ? 0 : own.kept() + step() / 2);
+          case PASSING ->
+              line
+                  - (own.kept() == 0 ? total.kept() : keptFromSleepers() + own.kept() + step() / 2);
           case OPTIONAL -> Math.min(spare(), line - total.kept() - evictable());
         };
     long others = claim.kind() == Claim.Kind.OPTIONAL ? total.steady() : staying() + own.steady();

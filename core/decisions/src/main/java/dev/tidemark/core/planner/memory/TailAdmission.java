@@ -139,7 +139,9 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
       long kept = optional ? 0 : footprint.tail().added(entry, replica.placedShards());
       ledgers
           .of(replica.node())
-          .add(replica, new Share(loaded, 0, loaded, optional ? loaded : 0, kept, 0, 0, 0, loaded));
+          .add(
+              replica,
+              new Share(loaded, 0, loaded, optional ? loaded : 0, kept, 0, 0, 0, loaded, 0));
     }
     return true;
   }

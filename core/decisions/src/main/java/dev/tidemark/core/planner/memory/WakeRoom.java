@@ -328,8 +328,7 @@ public final class WakeRoom {
   private boolean reserveTightly(Need need, List<Ledger> nodes, int fewer, int steps) {
     long own = HeldSynonyms.weigh(need.spec().synonyms());
     return reserve(need, nodes, fewer, _ -> 0)
-        || reserve(
-            need, nodes, fewer, node -> -steps * node.step() - node.synonyms().bytes() - own);
+        || reserve(need, nodes, fewer, node -> -steps * node.step() - node.overlookable() - own);
   }
 
   /** Keeps room for all but {@code fewer} copies, as if each node held so much more for writers. */

@@ -12,6 +12,7 @@ package dev.tidemark.core.planner.state;
  * @param owed how much of {@code kept} cannot load until somebody makes room
  * @param expected what their creators expect them to grow by, which keeps no room from anything
  * @param tail what tail entries take, or will once the replica is active
+ * @param indexRoom how much of {@code patchRoom} is for the indexes that rewrites are yet to add
  */
 public record Share(
     long held,
@@ -22,7 +23,8 @@ public record Share(
     long patchRoom,
     long owed,
     long expected,
-    long tail) {
+    long tail,
+    long indexRoom) {
   public static final Share NONE = new Share(0, 0, 0, 0, 0, 0, 0, 0);
 
   /** One without a tail. */
@@ -35,7 +37,7 @@ public record Share(
       long patchRoom,
       long owed,
       long expected) {
-    this(held, staged, steady, optional, kept, patchRoom, owed, expected, 0);
+    this(held, staged, steady, optional, kept, patchRoom, owed, expected, 0, 0);
   }
 
   public static Share ofSaved(long bytes, long patchRoom) {
@@ -52,7 +54,8 @@ public record Share(
         patchRoom + sign * other.patchRoom,
         owed + sign * other.owed,
         expected + sign * other.expected,
-        tail + sign * other.tail);
+        tail + sign * other.tail,
+        indexRoom + sign * other.indexRoom);
   }
 
   /** What is kept for rows that exist. */
