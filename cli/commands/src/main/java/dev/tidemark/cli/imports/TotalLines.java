@@ -59,6 +59,7 @@ final class TotalLines {
   private record Total(long line, List<String> cells) {}
 
   private final ReadOptions options;
+  private final List<String> named;
   private final List<String> columns;
   private final int idAt;
   private final ColumnSums sums;
@@ -74,6 +75,7 @@ final class TotalLines {
 
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
+    this.named = options.totals.stream().map(TotalLines::asLabel).toList();
     this.columns = columns;
     this.idAt = idAt;
     this.sums = new ColumnSums(columns.size());
@@ -82,7 +84,24 @@ final class TotalLines {
 
   /** Whether a text is what a spreadsheet calls a line of sums. */
   static boolean isLabel(String text) {
-    return LABELS.contains(text.replace(':', ' ').strip().toLowerCase(Locale.ROOT));
+    return LABELS.contains(asLabel(text));
+  }
+
+  /**
+   * The form in which labels are compared: in lower case, with plain spaces, and without the spaces
+   * and marks around it. A text that has only marks keeps them.
+   */
+  private static String asLabel(String text) {
+    String plain = text.replace('\u00a0', ' ').replace('\u202f', ' ');
+    int from = 0;
+    int to = plain.length();
+    while (from < to && !Character.isLetterOrDigit(plain.charAt(from))) {
+      from++;
+    }
+    while (from < to && !Character.isLetterOrDigit(plain.charAt(to - 1))) {
+      to--;
+    }
+    return (from < to ? plain.substring(from, to) : plain.strip()).toLowerCase(Locale.ROOT);
   }
 
   /** To be asked of every line that is not blank, in order. */
@@ -95,9 +114,13 @@ final class TotalLines {
     if (namedAt >= 0 && !canBeLeftOut(cells, namedAt)) {
       throw namedCouldBeARow(line);
     }
+    if (namedAt >= 0 && !isEmpty(cells, idAt) && !options.totals.contains(id)) {
+      // An id that is written in another way is another id, and may be a product's.
+      throw options.noTotals ? namedCouldBeARow(line) : refusal(line, id);
+    }
     if (verdict == Verdict.TOTAL || namedAt >= 0) {
       Total twin =
-          justAbove.put(namedAt < 0 ? label : cells.get(namedAt).strip(), new Total(line, cells));
+          justAbove.put(asLabel(namedAt < 0 ? label : cells.get(namedAt)), new Total(line, cells));
       if (twin != null) {
         requireNoId(twin);
       }
@@ -164,8 +187,8 @@ final class TotalLines {
 
   /** The first cell that has a label of {@code --total}, or -1. */
   private int namedAt(List<String> cells) {
-    for (int at = 0; at < cells.size() && !options.totals.isEmpty(); at++) {
-      if (options.totals.contains(cells.get(at).strip())) {
+    for (int at = 0; at < cells.size() && !named.isEmpty(); at++) {
+      if (named.contains(asLabel(cells.get(at)))) {
         return at;
       }
     }
@@ -174,7 +197,7 @@ final class TotalLines {
 
   private boolean canBeLeftOut(List<String> cells, int labelAt) {
     return isEmpty(cells, idAt)
-        || ((labelAt < 0 || cells.get(labelAt).strip().equals(cells.get(idAt).strip()))
+        || ((labelAt < 0 || asLabel(cells.get(labelAt)).equals(asLabel(cells.get(idAt))))
             && !saysHowItApplies(cells)
             && signsOf(cells, labelAt).addUp());
   }
@@ -338,8 +361,9 @@ final class TotalLines {
   }
 
   private static boolean endsInLabel(String cell) {
-    int space = cell.stripTrailing().lastIndexOf(' ');
-    return isLabel(cell) || (space >= 0 && isLabel(cell.substring(space)));
+    String label = asLabel(cell);
+    int space = label.lastIndexOf(' ');
+    return LABELS.contains(label) || (space >= 0 && isLabel(label.substring(space)));
   }
 
   static boolean hasWords(String cell) {

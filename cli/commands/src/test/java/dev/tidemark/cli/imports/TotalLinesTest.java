@@ -198,6 +198,25 @@ class TotalLinesTest extends FilesTest {
         .hasMessageContainingAll("line 4", "could be a row", "--no-totals");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TOTAL", "Total:", "Total\u00a0", "total\u202f:", "*Total*"})
+  void aNamedLabelCountsHoweverItIsWritten(String label) throws IOException {
+    String rows = "title,id,stock/Oak,a,4/Ash,b,5/";
+    for (String end : List.of("%s,-,77", "Cereal,%s,77", ",%s,9", "%s,c,1/Total,Total,10")) {
+      assertThatThrownBy(() -> ids(rows + end.formatted(label), "--total=Total"))
+          .hasMessageContainingAll("line 4", "a row", "--no-totals");
+    }
+    assertThat(ids(rows + label + ",,77", "--total=Total")).containsExactly("a", "b");
+    assertThat(ids(rows + "," + label + ",9", "--total=" + label)).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Total\u00a0", "Total\u00a0:", "Grand\u00a0Total", "Total*"})
+  void aKnownLabelCountsHoweverItIsWritten(String label) {
+    assertThatThrownBy(() -> ids("id,title,stock/a,Oak,4/b,Ash,5/" + label + ",,77"))
+        .hasMessageContainingAll("line 4", "totals", "--no-totals");
+  }
+
   @Test
   void aNamedLabelCountsInAnyColumn() throws IOException {
     assertThat(ids("id,title,stock/7,Oak,4/8,Ash,5/,Semua,9", "--total=Semua")).hasSize(2);
