@@ -8,6 +8,6 @@
 
 **Fix.** A record waits for the older records of its own rows in other partitions. The scan notes by how much a track's timestamps ever fall, which says how far to look, in Kafka if need be. If every partition's next record waits, no order suits both offsets and timestamps, and the collection is held. Ordering tracks by their lowest unsaved timestamp would not do: it lets a late record pull newer ones of other rows ahead.
 
-**Cost.** A spread key whose timestamps are far out of order has its backlog read again for each write.
+**Cost.** A spread key whose timestamps are far out of order has its backlog read again for each write. One late record was enough for that until [FEED-27](FEED-27.md).
 
 **Test.** In `CollectionFeedTest`, `eachRowKeepsItsOrderWhateverTheClocksOfOtherRows` and the test after it.

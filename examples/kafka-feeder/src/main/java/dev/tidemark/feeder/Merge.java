@@ -1,5 +1,6 @@
 package dev.tidemark.feeder;
 
+import dev.tidemark.feeder.Timeline.Stretch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ record Merge(BiFunction<Partition, Long, Chunk> log) {
   /** The records of a track that can be saved next, in one write. None, if its first must wait. */
   List<Entry> batch(Track track, List<Track> behind, int maxRecords) {
     var next = new ArrayList<Entry>();
-    var unsaved = new Unsaved(track, log);
+    var unsaved = new Unsaved(track, track.next(), track.end(), log);
     long bytes = 0;
     while (next.size() < maxRecords && unsaved.hasNext(next.isEmpty())) {
       Entry entry = unsaved.next();
@@ -51,11 +52,30 @@ record Merge(BiFunction<Partition, Long, Chunk> log) {
     List<Rival> rivals =
         behind.stream()
             .filter(it -> !it.equals(track))
-            .map(it -> new Rival(new Unsaved(it, log), next))
+            .flatMap(it -> rivalsIn(it, next).stream())
             .toList();
     return next.stream()
         .takeWhile(entry -> rivals.stream().allMatch(it -> it.letsPass(entry)))
         .toList();
+  }
+
+  /** Each stretch is read by itself, so a late record is reached without reading all before it. */
+  private List<Rival> rivalsIn(Track track, List<Entry> write) {
+    var rivals = new ArrayList<Rival>();
+    List<Stretch> stretches = track.timeline.stretches();
+    for (int at = 0; at < stretches.size(); at++) {
+      Stretch stretch = stretches.get(at);
+      long from = Math.max(stretch.from(), track.next());
+      long to = Math.min(track.timeline.endOf(at), track.end());
+      if (from < to) {
+        long floor =
+            from == track.next()
+                ? track.nextTime().orElseThrow() - stretch.lateness()
+                : stretch.oldest();
+        rivals.add(new Rival(new Unsaved(track, from, to, log), floor, stretch.lateness(), write));
+      }
+    }
+    return rivals;
   }
 
   /** One that cannot be read changes no row. */
@@ -63,24 +83,26 @@ record Merge(BiFunction<Partition, Long, Chunk> log) {
     return entry.ids().orElse(Set.of());
   }
 
-  /** Walks a track's unsaved records: those in memory, and then those in Kafka. */
+  /** Walks a track's records between two offsets: those in memory, and then those in Kafka. */
   private static final class Unsaved {
     private final Track track;
     private final BiFunction<Partition, Long, Chunk> log;
+    private final long to;
     private Iterator<Entry> atHand;
     private long restFrom;
 
-    Unsaved(Track track, BiFunction<Partition, Long, Chunk> log) {
+    Unsaved(Track track, long from, long to, BiFunction<Partition, Long, Chunk> log) {
       this.track = track;
+      this.to = to;
       this.log = log;
       Window window = track.partition.window;
-      atHand = track.unsaved().iterator();
-      restFrom = window.covers(track.next()) ? window.end() : track.next();
+      atHand = window.entries(track.collection, from).takeWhile(it -> it.offset() < to).iterator();
+      restFrom = window.covers(from) ? window.end() : from;
     }
 
     boolean hasNext(boolean mayRead) {
-      while (mayRead && !atHand.hasNext() && restFrom < track.end()) {
-        Chunk chunk = log.apply(track.partition, restFrom);
+      while (mayRead && !atHand.hasNext() && restFrom < to) {
+        Chunk chunk = log.apply(track.partition, restFrom).below(to);
         atHand = chunk.byCollection().getOrDefault(track.collection, List.of()).iterator();
         restFrom = chunk.to();
       }
@@ -92,31 +114,37 @@ record Merge(BiFunction<Partition, Long, Chunk> log) {
     }
 
     boolean needsRead() {
-      return !atHand.hasNext() && restFrom < track.end();
+      return !atHand.hasNext() && restFrom < to;
     }
   }
 
-  /** The unsaved records of another partition, as far as they can be older than a write's. */
+  /**
+   * A stretch of another partition's unsaved records, as far as they can be older than a write's.
+   */
   private static final class Rival {
     private final Unsaved unsaved;
     private final List<Entry> write;
     private final Map<String, Long> oldestByRow = new HashMap<>();
-    private long newest;
+    private final long lateness;
+
+    /** No record that is yet to be noted is older than this. */
+    private long floor;
 
     /** The write's rows. Once Kafka is read only these are noted, which bounds the memory. */
     private @Nullable Set<String> wanted;
 
-    Rival(Unsaved unsaved, List<Entry> write) {
+    Rival(Unsaved unsaved, long floor, long lateness, List<Entry> write) {
       this.unsaved = unsaved;
       this.write = write;
-      newest = unsaved.track.nextTime().orElseThrow();
+      this.floor = floor;
+      this.lateness = lateness;
     }
 
     /** Only a write's first record wins a tie, or is worth starting to read Kafka for. */
     boolean letsPass(Entry entry) {
       boolean isFirst = entry.offset() == write.getFirst().offset();
       long time = isFirst ? entry.timestamp() - 1 : entry.timestamp();
-      while (newest - unsaved.track.lateness() <= time) {
+      while (floor <= time) {
         if (wanted == null && unsaved.needsRead()) {
           if (!isFirst) {
             return false;
@@ -134,7 +162,7 @@ record Merge(BiFunction<Partition, Long, Chunk> log) {
     }
 
     private void note(Entry entry) {
-      newest = Math.max(newest, entry.timestamp());
+      floor = Math.max(floor, entry.timestamp() - lateness);
       for (String row : rowsOf(entry)) {
         if (wanted == null || wanted.contains(row)) {
           oldestByRow.merge(row, entry.timestamp(), Math::min);

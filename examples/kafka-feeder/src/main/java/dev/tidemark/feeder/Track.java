@@ -1,12 +1,12 @@
 package dev.tidemark.feeder;
 
+import dev.tidemark.feeder.Timeline.Stretch;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -29,7 +29,7 @@ final class Track {
    * @param change the collection's newest change that was heard of, or {@link #NO_CHANGE}
    * @param gaps for some earlier positions, the offset of the record that was saved next
    * @param skipped the first and last offsets of each run of records that were skipped as bad
-   * @param timestamps null in the bookmark of an earlier feeder
+   * @param stretches those of its {@link Timeline}, or null in the bookmark of an earlier feeder
    */
   record Stored(
       long first,
@@ -43,29 +43,27 @@ final class Track {
       long change,
       Map<Long, Long> gaps,
       Map<Long, Long> skipped,
-      @Nullable Timestamps timestamps) {
+      @Nullable List<Stretch> stretches) {
     static Stored at(long first) {
       return new Stored(
-          first, false, first, 0, first, 0, 0, 0, NO_CHANGE, Map.of(), Map.of(), Timestamps.NONE);
-    }
-  }
-
-  /**
-   * Sums up the timestamps of the records that were scanned, which need not rise.
-   *
-   * @param lateness the most by which one is older than a record before it
-   */
-  record Timestamps(long newest, long lateness) {
-    static final Timestamps NONE = new Timestamps(0, 0);
-    static final Timestamps UNKNOWN = new Timestamps(0, Long.MAX_VALUE);
-
-    Timestamps then(long timestamp) {
-      return new Timestamps(Math.max(newest, timestamp), Math.max(lateness, newest - timestamp));
+          first,
+          false,
+          first,
+          0,
+          first,
+          0,
+          0,
+          0,
+          NO_CHANGE,
+          Map.of(),
+          Map.of(),
+          List.of(Stretch.NONE));
     }
   }
 
   final String collection;
   final Partition partition;
+  final Timeline timeline;
   private final Map<Long, Long> gaps;
   private final NavigableMap<Long, Long> skipped;
   private final long first;
@@ -77,7 +75,6 @@ final class Track {
   private long doubted;
   private long id;
   private long change;
-  private Timestamps timestamps;
 
   /** The timestamp of the record at {@link #next}, once that has been found. */
   private OptionalLong nextTime = OptionalLong.empty();
@@ -94,7 +91,7 @@ final class Track {
     doubted = stored.doubted();
     id = stored.id();
     change = stored.change();
-    timestamps = Objects.requireNonNullElse(stored.timestamps(), Timestamps.UNKNOWN);
+    timeline = new Timeline(stored.stretches());
     gaps = new HashMap<>(stored.gaps());
     skipped = new TreeMap<>(stored.skipped());
   }
@@ -112,7 +109,7 @@ final class Track {
         change,
         gaps,
         skipped,
-        timestamps);
+        timeline.stretches());
   }
 
   long first() {
@@ -125,10 +122,6 @@ final class Track {
 
   long change() {
     return change;
-  }
-
-  long lateness() {
-    return timestamps.lateness();
   }
 
   void doubtBelow(long offset) {
@@ -165,7 +158,7 @@ final class Track {
     if (!isBehind() && entries.getFirst().offset() >= next) {
       stopAt(entries.getFirst());
     }
-    entries.forEach(entry -> timestamps = timestamps.then(entry.timestamp()));
+    entries.forEach(entry -> timeline.add(entry, next));
     end = Math.max(end, entries.getLast().offset() + 1);
   }
 

@@ -29,13 +29,12 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CollectionFeedTest {
   private final Map<Partition, List<Chunk>> log = new HashMap<>();
-  private final CollectionFeed feed =
-      new CollectionFeed(
-          "shop", new Merge((partition, offset) -> logOf(partition).get(offset.intValue())));
+  private final CollectionFeed feed = new CollectionFeed("shop", new Merge(this::readAgain));
   private final Partition first = partition(0);
   private final Partition second = partition(1);
   private final Map<String, Long> positions = new HashMap<>();
@@ -45,6 +44,7 @@ class CollectionFeedTest {
   private Map<String, Long> furthest = Map.of();
   private long clock;
   private int writes;
+  private int reads;
 
   @Test
   void aBacklogThatLacksRoomGoesInSmallerWrites() {
@@ -123,6 +123,43 @@ class CollectionFeedTest {
       clock = 1000L * row + sent;
       arrive(random.nextBoolean() ? first : second, "p" + row);
     }
+    run(this::save);
+
+    assertThat(savedTimes).hasSize(150);
+    assertThat(savedTimes.stream().collect(Collectors.groupingBy(time -> time / 1000)))
+        .allSatisfy((_, times) -> assertThat(times).isSorted());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, -1000", "75, -1000", "149, -1000", "4, 1000"})
+  void oneRecordOutOfOrderDoesNotHaveTheBacklogReadForEachWrite(int odd, long by) {
+    windowBytes = 1;
+    for (int sent = 0; sent < 150; sent++) {
+      clock = 1000 + sent + (sent == odd ? by : 0);
+      arrive(sent % 2 == 0 ? first : second, sent == odd ? "odd" : "p" + sent % 5);
+    }
+    run(this::save);
+
+    assertThat(savedTimes).hasSize(150);
+    savedTimes.remove(Long.valueOf(1000 + odd + by));
+    assertThat(savedTimes.stream().collect(Collectors.groupingBy(time -> time % 5)))
+        .allSatisfy((_, times) -> assertThat(times).isSorted());
+    assertThat(reads).isLessThanOrEqualTo(3 * writes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 500, Long.MAX_VALUE})
+  void aReplayKeepsTheOrderOfRecordsThatWereLateAndSaved(long room) {
+    windowBytes = room;
+    var random = new Random(room);
+    for (int sent = 0; sent < 150; sent++) {
+      int row = random.nextInt(6);
+      clock = 1000L * row + sent;
+      arrive(random.nextBoolean() ? first : second, "p" + row);
+      run(this::save);
+    }
+    rollBack();
+    feed.take(new Conflict("it has another history"));
     run(this::save);
 
     assertThat(savedTimes).hasSize(150);
@@ -217,6 +254,11 @@ class CollectionFeedTest {
         case Write write -> feed.take(collection.apply(write));
       }
     }
+  }
+
+  private Chunk readAgain(Partition partition, long offset) {
+    reads++;
+    return logOf(partition).get((int) offset);
   }
 
   private List<Chunk> logOf(Partition partition) {
