@@ -12,12 +12,13 @@ info:
     values.
 
     A body other than rows or a pipeline's change may take 1 MiB, nested 16 deep. A request's line
-    may take 4 KiB, and its headers 16 KiB. Sending a request or reading a reply may take 60 s.
-    While the node lacks room for bodies, it may take only 1 s and a second for each MiB.
+    may take 4 KiB, and it may have 256 headers, of 16 KiB together. Sending a request or reading a
+    reply may take 60 s. While the node lacks room for bodies, it may take only 1 s and a second for
+    each MiB.
 
     A node keeps 16,384 connections, and past that closes the one that has been idle longest. It
-    holds at most 128 MiB of writes, 64 MiB of other requests and 64 MiB of replies, and gives none
-    of these more than an eighth of its heap.
+    holds at most 128 MiB of writes, 64 MiB of other requests, 64 MiB of large headers and 64 MiB of
+    replies, and gives none of these more than an eighth of its heap.
 servers:
   - url: http://127.0.0.1:7400
 tags: [{name: Search}, {name: Changes}, {name: Collections}, {name: Drafts}, {name: Cluster}, {name: Node}]

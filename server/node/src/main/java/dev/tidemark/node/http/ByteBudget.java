@@ -86,6 +86,15 @@ final class ByteBudget {
       }
     }
 
+    /** As {@link #awaitClient}, for room that may be lent and kept in turn. */
+    void lend(Runnable eviction) {
+      if (!lent.contains(this)) {
+        lateNanos = System.nanoTime() + GRACE_NANOS;
+        this.eviction = eviction;
+        lent.add(this);
+      }
+    }
+
     /** The client has done its part. */
     void keep() {
       if (eviction != null) {

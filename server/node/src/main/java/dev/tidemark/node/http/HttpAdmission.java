@@ -25,6 +25,7 @@ final class HttpAdmission {
 
   private static final long WRITES_BYTES = 128 << 20;
   private static final long OTHERS_BYTES = 64 << 20;
+  private static final long HEADS_BYTES = 64 << 20;
   private static final long REPLIES_BYTES = 64 << 20;
 
   private final List<Endpoint> endpoints;
@@ -35,6 +36,7 @@ final class HttpAdmission {
   // Apart, so that a flood of writes cannot crowd searches out.
   private final ByteBudget writes;
   private final ByteBudget others;
+  private final ByteBudget heads;
   private final ByteBudget replies;
   private final Shares relayedWrites;
   private final Shares parsedSearches = new Shares(Body.PARSED_ROOM);
@@ -53,13 +55,16 @@ final class HttpAdmission {
     this.writes = ByteBudget.forRequests(Math.min(WRITES_BYTES, heapBytes / 8));
     this.relayedWrites = new Shares(Math.min(WRITES_BYTES, heapBytes / 8));
     this.others = ByteBudget.forRequests(Math.min(OTHERS_BYTES, heapBytes / 8));
+    this.heads = ByteBudget.forRequests(Math.min(HEADS_BYTES, heapBytes / 8));
     this.replies = ByteBudget.forReplies(Math.min(REPLIES_BYTES, heapBytes / 8));
   }
 
   /** Tells {@code writesTo} the collection of a write that is allowed, even if it is refused. */
   Admitted admit(HttpRequest head, Consumer<String> writesTo) {
     if (head.decoderResult().isFailure()) {
-      throw Checks.bad("the request is not valid HTTP/1.1, or its line or headers are too long");
+      throw head.decoderResult().cause() instanceof TidemarkException refusal
+          ? refusal
+          : Checks.bad("the request is not valid HTTP/1.1, or its line or headers are too long");
     }
     // First, or a client would take a stranger's refusal for its own cluster's.
     service.cluster().require(head.headers().get(Headers.CLUSTER));
@@ -142,12 +147,17 @@ final class HttpAdmission {
     return endpoint.access() == Access.SEARCH ? parsedSearches : parsedCalls;
   }
 
+  /** For large request lines and headers: see {@link RequestHeads}. */
+  ByteBudget heads() {
+    return heads;
+  }
+
   /** For large replies, which clients may be slow to take. */
   ByteBudget replies() {
     return replies;
   }
 
   long bytesHeld() {
-    return writes.used() + others.used() + replies.used();
+    return writes.used() + others.used() + heads.used() + replies.used();
   }
 }

@@ -81,6 +81,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private final RequestHeads heads;
   private final HttpAdmission admission;
   private final HttpService service;
   private final Metrics metrics;
@@ -101,6 +102,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   HttpConnection(
       int idleSeconds,
+      RequestHeads heads,
       HttpAdmission admission,
       HttpService service,
       Metrics metrics,
@@ -110,6 +112,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.connectedMs = clockMs.getAsLong();
     this.service = service;
     this.idleNanos = TimeUnit.SECONDS.toNanos(idleSeconds);
+    this.heads = heads;
     this.admission = admission;
     this.metrics = metrics;
     this.writes = writes;
@@ -157,8 +160,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-
-    waiting.add((HttpObject) message);
+    var part = (HttpObject) message;
+    heads.decoded(part);
+    waiting.add(part);
     consume(context);
   }
 
@@ -419,6 +423,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (current.keepAlive) {
       long now = System.nanoTime();
       exchange = null;
+      heads.ended(current.head);
       idleSinceNanos = now;
       deadline = now + idleNanos;
       consume(context);

@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 16_384;
-  private static final int MAX_LINE_BYTES = 4 << 10;
-  private static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** How long a stop waits for answers, and then for its refusals to be written. */
   private static final long FINISH_MS = 2_000;
@@ -113,16 +111,20 @@ public final class HttpServer implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
+    var heads = new RequestHeads(channel, admission.heads());
     var limits =
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxInitialLineLength(RequestHeads.MAX_LINE_BYTES)
+            .setMaxHeaderSize(RequestHeads.MAX_HEADER_BYTES)
+            .setHeadersFactory(heads)
+            .setTrailersFactory(heads)
             .setMaxChunkSize(64 << 10);
     channel
         .pipeline()
         .addLast(
+            heads,
             new HttpServerCodec(limits),
-            new HttpConnection(idleSeconds, admission, service, metrics, writes, clockMs));
+            new HttpConnection(idleSeconds, heads, admission, service, metrics, writes, clockMs));
   }
 
   /** Otherwise one client could keep all others out with connections that it does not use. */
