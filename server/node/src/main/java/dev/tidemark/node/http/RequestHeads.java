@@ -146,6 +146,7 @@ final class RequestHeads extends ChannelInboundHandlerAdapter implements HttpHea
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A close ends in channelInactive.
   private void lendIfIdle() {
     if (requests == 0 && reserved > FREE_BYTES && channel.isActive()) {
       share.lend(channel::close);
