@@ -60,7 +60,8 @@ public record SavedCollection(CollectionState state, long uploadEpoch, long age,
     long above = Breaks.above(Math.max(own, catalog.floor()), base);
     var edit =
         new CollectionEdit(
-            Restore.renumbered(state, above, catalog.uploadEpoch() - uploadEpoch, Map.of()));
+            SegmentRenumbering.of(
+                Restore.renumbered(state, above, catalog.uploadEpoch() - uploadEpoch, Map.of())));
     edit.ageOffset(age - catalog.age());
     edit.noteFurthest(FurthestPositions.UNKNOWN, catalog.level());
     return new CatalogRecord.CollectionRestored(edit.result());

@@ -108,7 +108,7 @@ class BegunBeforeABreakTest {
   @Test
   void aCollectionThatIsRestoredAloneTakesOnlyItsOwnJobs() {
     Call.Submit old = rig.submit("shop", compaction("shop", List.of())).by(someWork());
-    restoreShopAlone(BASE);
+    restoreAlone("shop", BASE);
 
     assertConflict(old, "created again");
     Call.Submit own = rig.submit("shop", compaction("shop", List.of(output()))).by(someWork());
@@ -123,6 +123,20 @@ class BegunBeforeABreakTest {
 
     for (Change change : changesOf(listed)) {
       assertConflict(ofOwn(change), "list the segments");
+    }
+    long relisted = rig.state(OWN).current().pieces().getFirst().id();
+    assertThat(rig.call(ofOwn(changesOf(relisted).getFirst())).repeated()).isFalse();
+    rig.pass(2_000);
+    assertThat(rig.state(OWN).current().pieces()).isEmpty();
+  }
+
+  @Test
+  void norOnceItsCollectionIsRestoredAlone() {
+    long listed = fillOwn();
+    restoreAlone(OWN, BASE);
+
+    for (Change change : changesOf(listed)) {
+      assertConflict(ofOwn(change), "segment " + listed);
     }
     long relisted = rig.state(OWN).current().pieces().getFirst().id();
     assertThat(rig.call(ofOwn(changesOf(relisted).getFirst())).repeated()).isFalse();
@@ -237,7 +251,7 @@ class BegunBeforeABreakTest {
   @ParameterizedTest
   @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
   void aMoveOfItsCollectionBeforeItBeganIsNoBreakOfADraft(Break kind) {
-    restoreShopAlone(Restore.base(NOW_MS - 60_000));
+    restoreAlone("shop", Restore.base(NOW_MS - 60_000));
     loseABatchOfADraft(kind, true);
 
     assertConflict(publish(null), "expect_saved");
@@ -307,11 +321,12 @@ class BegunBeforeABreakTest {
         .isNotNull();
   }
 
-  private void restoreShopAlone(long base) {
-    SavedCollection saved = SavedCollection.of(rig.log.image(), "shop").orElseThrow();
-    rig.call(new Call.Drop("shop"));
+  private void restoreAlone(String name, long base) {
+    SavedCollection saved = SavedCollection.of(rig.log.image(), name).orElseThrow();
+    rig.call(new Call.Drop(name));
     var catalog = new Catalog(rig.log.image());
-    catalog.replay(saved.as("shop", 2, file -> "2" + file.substring(1)).into(catalog, base));
+    long id = Breaks.nextId(catalog);
+    catalog.replay(saved.as(name, id, file -> id + file.substring(1)).into(catalog, base));
     lead(catalog);
   }
 
