@@ -39,8 +39,9 @@ public record CellReport(
    * @param beside as in its {@link Lineage}
    * @param isLeftRunning whether it still answers, though the report is for another. Only a report
    *     with names says so.
+   * @param copy as in its {@link Lineage}
    */
-  public record Following(long group, List<Long> beside, boolean isLeftRunning) {}
+  public record Following(long group, List<Long> beside, boolean isLeftRunning, long copy) {}
 
   /**
    * A name that no collection has, with the fences and receipts that must go wherever it goes.
@@ -76,7 +77,7 @@ public record CellReport(
 
   /** With the news that the first cell which it follows is not the one asked, and runs. */
   public CellReport leavingItsFirstRunning() {
-    var left = new Following(following.group(), following.beside(), true);
+    var left = new Following(following.group(), following.beside(), true, following.copy());
     return new CellReport(
         cell,
         revision,

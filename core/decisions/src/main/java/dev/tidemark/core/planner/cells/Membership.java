@@ -71,7 +71,10 @@ public final class Membership {
         new Cells.Member(cells().self(), gateways(), false),
         cells().revision(),
         new CellReport.Following(
-            cells().firstCoordinators().group(), cells().lineage().beside(), false),
+            cells().firstCoordinators().group(),
+            cells().lineage().beside(),
+            false,
+            cells().lineage().copy()),
         cells().all().stream().map(Cells.Member::id).toList(),
         cells().forgotten(),
         open.stream().mapToLong(node -> node.info().budgetBytes()).sum(),

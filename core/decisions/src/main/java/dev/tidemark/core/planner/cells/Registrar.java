@@ -129,6 +129,7 @@ public final class Registrar {
       note(each);
     }
     if (isNew) {
+      inheritMark(report.following().copy());
       // A directory that was restored or started afresh may never have heard of some cells.
       for (CellId other : report.known()) {
         Cells.Member listed = members.get(other.name());
@@ -173,6 +174,23 @@ public final class Registrar {
             ErrorCode.UNAVAILABLE,
             "--join names a copy of this cell's first cell, which still runs. Correct --join or, if the copy is to replace it for good, stop the old first cell");
       }
+    }
+  }
+
+  /**
+   * A trial's first cell that was started afresh, or restored, may not know that it has a copy's
+   * cells. Their origins would make it take the live service's calls (RegistrarTest).
+   */
+  private void inheritMark(long mark) {
+    Cells cells = membership.cells();
+    if (mark != 0 && cells.lineage().copy() == 0) {
+      mark(cells, mark);
+    }
+  }
+
+  private void mark(Cells cells, long mark) {
+    if (planner.catalog().level() >= FeatureLevels.SECOND) {
+      planner.record(new CatalogRecord.CellsSet(cells.asCopy(mark)));
     }
   }
 
@@ -291,8 +309,8 @@ public final class Registrar {
     boolean isForeign =
         Stream.concat(Stream.of(known.id()), cells.forgotten().stream())
             .noneMatch(it -> it.origin() == restored.origin());
-    if (isForeign && planner.catalog().level() >= FeatureLevels.SECOND) {
-      planner.record(new CatalogRecord.CellsSet(cells.asCopy(restored.generation())));
+    if (isForeign) {
+      mark(cells, restored.generation());
     }
     var heir = new Cells.Member(restored, List.of(), known.awaited(), call.live().coordinators());
     set(

@@ -164,6 +164,18 @@ class RegistrarTest {
     assertThat(markOf(heir.join(first))).isZero();
   }
 
+  @Test
+  void theMarkOutlivesAFirstCellThatIsStartedAfresh() {
+    east.join(first);
+    Group scratch = Group.alone();
+    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
+    long mark = markOf(twin.join(scratch));
+
+    Group afresh = Group.alone();
+    assertThat(markOf(twin.join(afresh))).isNotZero().isEqualTo(mark).isEqualTo(markOf(afresh));
+    assertThat(markOf(east.join(Group.alone()))).isZero();
+  }
+
   private static long markOf(Group group) {
     return group.membership.cells().lineage().copy();
   }

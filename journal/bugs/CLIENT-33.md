@@ -1,0 +1,15 @@
+# CLIENT-33: a rehearsed cell lost its mark as a copy when its first cell was started afresh
+
+**Found by** a model that tested the operator's tools. Rank 1.
+
+**How it showed.** A later cell's backup was rehearsed under a scratch first cell, and both refused the live service's calls. The scratch first cell was then wiped and started again. Once the trial cell had joined it, both acknowledged writes that named the live service: 716 and 600 in two runs.
+
+**Cause.** The mark of [CLIENT-20](CLIENT-20.md) was set only by a restore. A first cell that was started afresh had none, and the later cell took over its list.
+
+**Fix.** A cell's report carries its mark. A first cell that has none takes it from a cell that it admits, before it lists that cell (`Registrar.inheritMark`). A copy that has taken its source's place still drops it.
+
+**Cost.** The report has one more field, which is empty below feature level 2.
+
+**What is left.** The restored cell hears of the mark with its next report, normally within a second. By the code, a first cell that is lost before then takes the mark with it. That was not tried.
+
+**Test.** `RegistrarTest.theMarkOutlivesAFirstCellThatIsStartedAfresh` failed before.
