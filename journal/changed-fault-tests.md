@@ -1008,3 +1008,21 @@ Each of these parts of a fix was taken out alone, and the named test then failed
 | | Its use by a node, and by a worker | `BatchSplitterTest`, in a new case |
 
 RESTORE-26's test calls `RestoreRoom` itself, so it does not show that `ArchiveRecovery` passes it the archive's nodes.
+
+## The last changes before 0.6.0
+
+Models that tested these fixes, and had not written them, read the changed tests.
+
+| change | verdict |
+| --- | --- |
+| `LimitsOnAnyNodesTest` and `SearchLimitsTest` give their nodes the optimising compiler (e364dd50, 4d1df925). | As strict on answers: the workload, heaps and assertions are the same. Their searches have about twice the margin in time, and still depend on the machine's speed. |
+| The four tests above (23463a5d) | Stricter. |
+| `StartCheckTest` (1aeee306) | As strict, with new cases. Its eviction is a stub. |
+| `ArchiveTest` waits for the look in the store, and not for 30 s (d66ebd5e). | As strict. |
+| `MovedNameTest` (1d675663, 6ee34be5), `OwnEngineTest` (7c90b953) | Stricter. |
+| `RewriteSizeTest` (258d9119) | Stricter. It chooses the compaction itself, and so missed the rest of [MEM-40](bugs/MEM-40.md). |
+| `WakeRoomTest` adds a sleeper's fields on a larger budget (145dc664). | As strict about waking. It no longer requires that a full sleeper takes them, which is [WAKE-11](bugs/WAKE-11.md)'s cost. |
+| `TotalLinesTest` requires a refusal of four tables that it imported (ca9f991d). | As strict against wrong rows. |
+| `LongSortValuesTest` (fc738eea) | As strict, and closer to the limit on both sides. |
+
+`KeywordQueryTest` is as strict as before only by an expected failure, for [FIND-20](bugs/FIND-20.md).
