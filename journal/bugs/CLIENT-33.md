@@ -10,6 +10,6 @@
 
 **Cost.** The report has one more field, which is empty below feature level 2.
 
-**What is left.** The restored cell hears of the mark with its next report, normally within a second. By the code, a first cell that is lost before then takes the mark with it. That was not tried.
+**What is still open.** The restored cell hears of the mark with its next report, normally within a second. A first cell that is lost before then takes the mark with it. `RegistrarTest.alsoIfThatWasLostBeforeTheRestoredCellsFirstReport` shows that the cell then has none, and is expected to fail. It was not run on real processes, and no fix was tried.
 
 **Test.** `RegistrarTest.theMarkOutlivesAFirstCellThatIsStartedAfresh` failed before.

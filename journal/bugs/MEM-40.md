@@ -16,3 +16,12 @@
 **Cost.** A worker carries out an id's writes twice if it has a conditional or revised delete that takes effect. That was not timed. Ignored rows and ignored patches of text are still settled as whole rows, for which they were charged.
 
 **Tests.** `RewriteSizeTest.deletesThatWereIgnoredLeaveNothing` fails without the fix. `PatchPruningTest.norAmongDeletesThatMayBeIgnored` compares overlapping jobs with the model, and passed 300 seeds. `LastRevisionTest.anInheritedRevisionThatStoppedADeleteStaysOnceThatIsCompacted` has the exception.
+
+**What is still open.** A model that tested the fix locked a full node of 8 MiB in two more ways, with 2,380 rows of 3 KB and deletes whose `_if` fails. It saw no wrong answer. The causes are from reading the code, and no fix was tried.
+
+| rows | how it showed | cause | an ordered compaction |
+| --- | --- | --- | --- |
+| Their ids were deleted with revisions, and then written without. | It locked in both runs, after 10,500 and 11,030 deletes. | This is the exception above: while the earlier delete has an expiring revision, the whole row is still copied. | It lacked 7.8 MB. |
+| Plain ones. | It locked in two of three runs, after 38,030 and 49,501 deletes. Release 0.5.0 locked after 9,531. | A split of fresh segments prunes nothing. A segment whose rewrite then finds no room is left alone, though a cleaning run would free all of it. | It freed the node. |
+
+`RewriteSizeTest.norDoTheyGrowIfTheirIdsWereOnceDeletedWithRevisions` is expected to fail. It shows the rewrite of the first case, which grows from 321 to 597 KB, and not the locked node. The second case has no test. An untried idea for it is to offer such a segment one cleaning run by itself, as a last resort.

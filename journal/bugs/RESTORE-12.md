@@ -30,6 +30,6 @@ That delays a new cluster's first node by one look in the store.
 
 No timer chooses the level now. After 3 s the coordinators admit their nodes and workers, but stay at the lowest level until the look ends or a first create arrives. To wait for the store without end was not chosen, since a new cluster with a wrong store could then not even show its status.
 
-If the leader changes during such a wait, the cluster stays at the lowest level until `upgrade finalize`. A backup of a higher level is refused until the look has ended.
+If the leader changes during such a wait, the cluster stays at the lowest level until `upgrade finalize`, which is [UPGRADE-9](UPGRADE-9.md). A backup of a higher level is refused until the look has ended.
 
 `ArchiveTest.theyLearnItFromASlowStoreToo` failed before. `FirstLevelTest` has a node that joins during the look, and a create while the store is down. On real processes with 4 s for each request, the old release's node served both rows after the restore, and was refused without the fix.

@@ -185,6 +185,24 @@ class RewriteSizeTest extends EditingTest {
   }
 
   @Test
+  @KnownBug(id = "MEM-40", fails = "the rows and their ignored deletes")
+  void norDoTheyGrowIfTheirIdsWereOnceDeletedWithRevisions() throws IOException {
+    finalizeUpgrade();
+    inEpoch(10);
+    write(each(_ -> "'_delete':true,'_revision':5"));
+    compactAll();
+    write(each(n -> "'rev':1,'title':'%s'".formatted(("oak" + n).repeat(20))));
+    List<Piece> rows = List.copyOf(shelf.pieces);
+    write(each(_ -> "'_delete':true,'_if':[{'field':'rev','eq':2}]"));
+    long before = length();
+
+    shelf.compact(piece -> !rows.contains(piece), ALL, true);
+
+    assertThat(total()).isEqualTo(2_000);
+    assertThat(length()).as("the rows and their ignored deletes").isLessThanOrEqualTo(before);
+  }
+
+  @Test
   void aNodeGivesUpItsPatchedRowOnceThatIsStoredThoughItsLastWriteHasGone() throws IOException {
     write("{'id':'a','title':'oak'}");
     write("{'id':'a','_patch':true,'title':'elm'}");

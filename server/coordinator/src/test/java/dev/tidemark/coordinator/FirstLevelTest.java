@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.NodeInfo;
@@ -26,12 +27,15 @@ class FirstLevelTest {
   private CompletableFuture<OptionalInt> ofStore =
       CompletableFuture.completedFuture(OptionalInt.empty());
   private final CompletableFuture<Boolean> patience = new CompletableFuture<>();
-  private final FirstLevel level =
-      new FirstLevel(
-          replica,
-          () -> ofStrangers,
-          () -> new FirstLevel.Look(ofStore, patience),
-          to -> commit(new CatalogRecord.LevelRaised(to)));
+  private final FirstLevel level = ofANewLeader();
+
+  private FirstLevel ofANewLeader() {
+    return new FirstLevel(
+        replica,
+        () -> ofStrangers,
+        () -> new FirstLevel.Look(ofStore, patience),
+        to -> commit(new CatalogRecord.LevelRaised(to)));
+  }
 
   private void commit(CatalogRecord record) {
     var batch = new RecordBatch(replica.position(), List.of(record));
@@ -86,6 +90,20 @@ class FirstLevelTest {
     level.beforeCreate();
 
     assertThat(replica.level()).isEqualTo(HIGHEST);
+  }
+
+  @Test
+  @KnownBug(id = "UPGRADE-9", fails = "a new cluster's level")
+  void alsoIfItsLeaderChangesDuringTheLook() {
+    admitANodeDuringTheLook();
+    FirstLevel next = ofANewLeader();
+    next.beforeOwnProcess(false);
+
+    ofStore.complete(OptionalInt.empty());
+    next.beforeOwnProcess(false);
+    next.beforeCreate();
+
+    assertThat(replica.level()).as("a new cluster's level").isEqualTo(HIGHEST);
   }
 
   private void admitANodeDuringTheLook() {

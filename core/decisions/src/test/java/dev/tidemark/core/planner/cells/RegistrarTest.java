@@ -13,6 +13,7 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.CellReport;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -174,6 +175,17 @@ class RegistrarTest {
     Group afresh = Group.alone();
     assertThat(markOf(twin.join(afresh))).isNotZero().isEqualTo(mark).isEqualTo(markOf(afresh));
     assertThat(markOf(east.join(Group.alone()))).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "CLIENT-33", fails = "the rehearsed cell's mark")
+  void alsoIfThatWasLostBeforeTheRestoredCellsFirstReport() {
+    east.join(first);
+    Group scratch = Group.alone();
+    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
+    assertThat(markOf(scratch)).isNotZero();
+
+    assertThat(markOf(twin.join(Group.alone()))).as("the rehearsed cell's mark").isNotZero();
   }
 
   private static long markOf(Group group) {
