@@ -56,7 +56,7 @@ final class TotalLines {
     }
   }
 
-  private record Total(long line, List<String> cells) {}
+  private record Total(long line, List<String> cells, int labelAt) {}
 
   private final ReadOptions options;
   private final List<String> named;
@@ -64,8 +64,12 @@ final class TotalLines {
   private final int idAt;
   private final ColumnSums sums;
   private final boolean[] hadWords;
+  private final boolean[] hadGaps;
   private boolean idsHadDigits = true;
   private boolean idsHadOneCase = true;
+
+  /** The line just above, if it was read as a row but has the form of a note. Otherwise 0. */
+  private long noteAbove;
 
   /** The refusal of a line that may be a total, should no row with numbers follow it. */
   private @Nullable ImportException unlessRowsFollow;
@@ -80,6 +84,7 @@ final class TotalLines {
     this.idAt = idAt;
     this.sums = new ColumnSums(columns.size());
     this.hadWords = new boolean[columns.size()];
+    this.hadGaps = new boolean[columns.size()];
   }
 
   /** Whether a text is what a spreadsheet calls a line of sums. */
@@ -119,8 +124,11 @@ final class TotalLines {
       throw options.noTotals ? namedCouldBeARow(line) : refusal(line, id);
     }
     if (verdict == Verdict.TOTAL || namedAt >= 0) {
-      Total twin =
-          justAbove.put(asLabel(namedAt < 0 ? label : cells.get(namedAt)), new Total(line, cells));
+      if (noteAbove > 0) {
+        throw couldBeANote(noteAbove, "above", line);
+      }
+      var total = new Total(line, cells, namedAt < 0 ? labelAt : namedAt);
+      Total twin = justAbove.put(asLabel(cells.get(total.labelAt)), total);
       if (twin != null) {
         requireNoId(twin);
       }
@@ -138,6 +146,7 @@ final class TotalLines {
     } else if (awaitsMoreRows() && !isFootnote(cells)) {
       unlessRowsFollow = null;
     }
+    noteAbove = looksLikeANote(cells) ? line : 0;
     sums.add(cells);
     if (verdict == Verdict.UNCLEAR_IF_LAST) {
       sums.markSubtotal();
@@ -146,6 +155,9 @@ final class TotalLines {
     idsHadOneCase &= !hasBothCases(id);
     for (int at = 0; at < Math.min(cells.size(), hadWords.length); at++) {
       hadWords[at] |= hasLetter(cells.get(at));
+    }
+    for (int at = 0; at < hadGaps.length; at++) {
+      hadGaps[at] |= isEmpty(cells, at);
     }
     return false;
   }
@@ -168,14 +180,22 @@ final class TotalLines {
   }
 
   private void checkRowBelow(Total total, long line, List<String> cells) {
-    if (IntStream.range(0, Math.min(cells.size(), total.cells.size()))
-        .noneMatch(at -> at != idAt && hasDigit(total.cells.get(at)) && hasDigit(cells.get(at)))) {
-      throw new ImportException(
-          line,
-          "this could be a note below the totals of line %d, or a row. Take any totals and notes out of the input"
-              .formatted(total.line));
+    boolean sharesANumber =
+        IntStream.range(0, Math.min(cells.size(), total.cells.size()))
+            .filter(at -> at != idAt && at != total.labelAt)
+            .anyMatch(at -> hasDigit(total.cells.get(at)) && hasDigit(cells.get(at)));
+    if (!sharesANumber || looksLikeANote(cells)) {
+      throw couldBeANote(line, "below", total.line);
     }
     requireNoId(total);
+  }
+
+  /** Whether a line lacks a cell that every row above it has, and has no words but its id. */
+  private boolean looksLikeANote(List<String> cells) {
+    return sums.rows() > 0
+        && IntStream.range(0, hadGaps.length).anyMatch(at -> !hadGaps[at] && isEmpty(cells, at))
+        && !saysHowItApplies(cells)
+        && !signsOf(cells, idAt).hasWords();
   }
 
   /** A line that does not end its table may be a row that is a sum by chance. */
@@ -307,6 +327,13 @@ final class TotalLines {
         line,
         "this could be a line of totals or a row. Pass --total %s to leave it out, or --no-totals if it is a row"
             .formatted(Checks.quote(label)));
+  }
+
+  private static ImportException couldBeANote(long line, String side, long total) {
+    return new ImportException(
+        line,
+        "this could be a note %s the totals of line %d, or a row. Take any totals and notes out of the input"
+            .formatted(side, total));
   }
 
   private static ImportException namedCouldBeARow(long line) {

@@ -231,6 +231,7 @@ class TotalLinesTest extends FilesTest {
         "Total,,9/,,/Source: the warehouse,,",
         ",Total,9/Printed on Monday,,",
         ",Total,9/Printed on,3 May,",
+        ",Total,9/Items listed,,2",
         ",Total,9/Chairs,,/c,Elm,1"
       })
   void aNoteBelowATotalIsNoRow(String end) {
@@ -241,6 +242,45 @@ class TotalLinesTest extends FilesTest {
       assertThatThrownBy(() -> ids(table, mode, "--total=Total"))
           .hasMessageContainingAll(line, "could be a note", "out of the input");
     }
+  }
+
+  @Test
+  void aDigitInItsLabelIsNoNumberOfATotal() {
+    String table = "id,title,stock/a,Oak,4/b,Ash,5/,Q1 Total,9/Printed on,3 May,";
+
+    assertThatThrownBy(() -> ids(table, "--total=Q1 Total"))
+        .hasMessageContainingAll("line 5", "could be a note");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,stock/a,Oak,4/b,Ash,5/Prices include VAT,,/Total,,9",
+        "id,title,stock/a,Oak,4/b,Ash,5/Items listed,,2/,Total,9",
+        "id,stock/a,4/b,5/Prices include VAT,/Total,9"
+      })
+  void aNoteAboveATotalIsNoRow(String table) {
+    assertThatThrownBy(() -> ids(table, "--total=Total"))
+        .hasMessageContainingAll("line 4", "could be a note", "out of the input");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,note,stock/a,,4/b,new,5/c,,1/,Total,10/d,,2",
+        "id,title,stock/a,Oak,4/b,Ash,5/c,Elm,/,Total,9/d,Fir,2",
+        "id,title,note,stock/a,Oak,new,4/b,Ash,new,5/c,Elm,,1/,Total,,10/d,Fir,,2",
+        "id,title,stock,_delete/a,Oak,4,/b,Ash,5,/c,,,1/,Total,9,/d,Fir,2,"
+      })
+  void rowsBesideATotalMayHaveEmptyCells(String table) throws IOException {
+    assertThat(ids(table, "--total=Total")).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  @KnownBug(id = "IMPORT-17", fails = "Expecting code to raise a throwable")
+  void aNoteThatHasTheFormOfARowStopsTheImport() {
+    assertThatThrownBy(() -> ids("id,title,stock/a,Oak,4/b,Ash,5/,Total,9/Items,in all,2"))
+        .hasMessageContainingAll("line 5", "could be a note");
   }
 
   @Test
