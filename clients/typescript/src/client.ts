@@ -445,7 +445,10 @@ function idsOf(rows: { id: string }[]): string[] {
 }
 
 function linesOf(rows: object[]): string {
-  for (const row of rows as Guards[]) requireSet(row?._if ?? []);
+  for (const row of rows as Guards[]) {
+    requireOwn(row, ["_if", "_revision"]);
+    requireSet(row?._if ?? []);
+  }
   return rows.map(json).join("\n");
 }
 
@@ -457,15 +460,23 @@ function badRequest(message: string): TidemarkError {
   return new TidemarkError("bad_request", message, false);
 }
 
-/** JSON leaves out a condition of these types, and a change would then take more rows. */
-const NOT_IN_JSON = new Set(["undefined", "function", "symbol"]);
+const CONDITIONS = ["eq", "in", "gt", "gte", "lt", "lte", "exists"];
 
+/** JSON leaves out what an object inherits, such as a getter of its class. */
+function requireOwn(object: object, keys: string[]): void {
+  for (const key of keys) {
+    if ((object as Fields)?.[key] !== undefined && !Object.keys(object).includes(key))
+      throw badRequest(`${key} is inherited or hidden. Pass it in a plain object`);
+  }
+}
+
+/** JSON leaves out a condition that is `undefined`, and a change would then take more rows. */
 function requireSet(filter: object): void {
+  requireOwn(filter, CONDITIONS);
   for (const [key, value] of Object.entries(filter)) {
-    if (NOT_IN_JSON.has(typeof value) && /^(eq|in|gte?|lte?|exists)$/.test(key)) {
-      const what = value === undefined ? "undefined" : `a ${typeof value}`;
+    if (value === undefined && CONDITIONS.includes(key)) {
       const why = "Leave it out if the change is to go without that condition";
-      throw new TidemarkError("bad_request", `filter: ${key} is ${what}. ${why}`, false);
+      throw badRequest(`filter: ${key} is undefined. ${why}`);
     }
     if (typeof value === "object" && value !== null) requireSet(value);
   }

@@ -21,6 +21,7 @@ export function parse(text: string): unknown {
 /**
  * Like `JSON.stringify`, and it also writes a `bigint`. JSON has no NaN, Infinity or invalid date,
  * and `stringify` would quietly send null in their place, so `refusal` makes an error of each.
+ * So it does of a value other than `undefined` that would be left out, since that may be a guard.
  */
 export function stringify(value: unknown, refusal: (message: string) => Error): string {
   let mark: string | undefined;
@@ -29,6 +30,9 @@ export function stringify(value: unknown, refusal: (message: string) => Error): 
     if (typeof given === "bigint") return `${(mark ??= crypto.randomUUID())}${given}`;
     if (each === null && given instanceof Date) throw refusal(`${key} is an invalid date`);
     if (typeof each === "number" && !Number.isFinite(each)) throw refusal(`${key} is ${each}`);
+    if (typeof each === "function" || typeof each === "symbol")
+      throw refusal(`${key} is a ${typeof each}`);
+    if (each === undefined && given !== undefined) throw refusal(`${key} has no JSON form`);
     return each;
   });
   return mark === undefined ? text : text.replace(new RegExp(`"${mark}(-?\\d+)"`, "g"), "$1");

@@ -353,3 +353,25 @@ test("nor does a bound that is a function or a symbol", async (t) => {
     await assert.rejects(client.deleteWhere("a", filter), /lt is a (function|symbol)/);
   }
 });
+
+test("a guard that JSON would drop is refused", async (t) => {
+  const node = await scripted(t, reply(200, { change: 1 }));
+  const client = new Tidemark({ urls: [node.url] });
+  const inherit = (hidden: object, own: object) => Object.assign(Object.create(hidden), own);
+  const row = { id: "x", _delete: true };
+  const bound = { field: "seen", gte: 1 };
+
+  for (const [guarded, message] of [
+    [{ ...row, _if: () => [bound] }, /_if is a function/],
+    [{ ...row, _revision: Date.now }, /_revision is a function/],
+    [{ ...row, _revision: Symbol() }, /_revision is a symbol/],
+    [{ ...row, _if: [{ ...bound, not: Date.now }] }, /not is a function/],
+    [{ ...row, _if: [{ ...bound, lt: { toJSON() {} } }] }, /lt has no JSON form/],
+    [{ ...row, _if: [inherit({ lt: 5 }, bound)] }, /lt is inherited/],
+    [inherit({ _revision: 3 }, row), /_revision is inherited/],
+  ] as [never, RegExp][]) {
+    await assert.rejects(client.write("a", [guarded]), message);
+    await assert.rejects(client.writeAt("a", [guarded], { source: "s", position: 1 }), message);
+  }
+  assert.equal(await client.write("a", [inherit({ method() {} }, row)]), 1);
+});
