@@ -16,6 +16,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
@@ -190,6 +191,24 @@ class WakeRoomTest {
         .hasMessageContaining("must be built as a seal");
     rig.call(new Call.AddField("sleeper", Field.of("price", FieldType.LONG), null));
     assertThat(wakes("sleeper")).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "WAKE-11", fails = "segments whose rewrites had no room")
+  void norDoesANeighbourTakeThatRoom() {
+    sleeperOfManySegments(8 * MB);
+    addManyTextFields();
+    rig.create("feed", 1, 1);
+    fill(() -> rig.write("feed", 100_000));
+
+    List<Piece> old = rig.state("sleeper").current().pieces();
+    rig.rewrite("sleeper");
+    rig.pass(5_000);
+
+    assertThat(wakes("sleeper")).isTrue();
+    rig.pass(5_000);
+    long left = rig.state("sleeper").current().pieces().stream().filter(old::contains).count();
+    assertThat(left).as("segments whose rewrites had no room").isZero();
   }
 
   @Test
