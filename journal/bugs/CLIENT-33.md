@@ -6,10 +6,12 @@
 
 **Cause.** The mark of [CLIENT-20](CLIENT-20.md) was set only by a restore. A first cell that was started afresh had none, and the later cell took over its list.
 
-**Fix.** A cell's report carries its mark. A first cell that has none takes it from a cell that it admits, before it lists that cell (`Registrar.inheritMark`). A copy that has taken its source's place still drops it.
+**Fix.** A cell's report carries its mark. A first cell that has none makes one from that of a cell that it admits, and from its own group, before it lists that cell (`Registrar.inheritMark`). A copy that has taken its source's place still drops it.
 
 **Cost.** The report has one more field, which is empty below feature level 2.
 
 **What is still open.** The restored cell hears of the mark with its next report, normally within a second. A first cell that is lost before then takes the mark with it. `RegistrarTest.alsoIfThatWasLostBeforeTheRestoredCellsFirstReport` shows that the cell then has none, and is expected to fail. It was not run on real processes, and no fix was tried.
 
 **Test.** `RegistrarTest.theMarkOutlivesAFirstCellThatIsStartedAfresh` failed before.
+
+**A regression.** At first it took the very same mark. A model that tested this fix moved a cell from a rehearsal to the live service, which then had the rehearsal's mark, so the rehearsal took live calls again. `RegistrarTest.aCellThatLeavesARehearsalDoesNotGiveTheLiveServiceItsMark` failed before the group was mixed in. The first test no longer requires equal marks.

@@ -129,7 +129,7 @@ public final class Registrar {
       note(each);
     }
     if (isNew) {
-      inheritMark(report.following().copy());
+      inheritMark(report.following().copy(), own);
       // A directory that was restored or started afresh may never have heard of some cells.
       for (CellId other : report.known()) {
         Cells.Member listed = members.get(other.name());
@@ -179,12 +179,13 @@ public final class Registrar {
 
   /**
    * A trial's first cell that was started afresh, or restored, may not know that it has a copy's
-   * cells. Their origins would make it take the live service's calls (RegistrarTest).
+   * cells. Their origins would make it take the live service's calls (RegistrarTest). Its mark is
+   * its own, since it may be the live first cell, admitting a cell that has left a trial.
    */
-  private void inheritMark(long mark) {
+  private void inheritMark(long mark, Coordinators own) {
     Cells cells = membership.cells();
     if (mark != 0 && cells.lineage().copy() == 0) {
-      mark(cells, mark);
+      mark(cells, mark ^ own.group());
     }
   }
 

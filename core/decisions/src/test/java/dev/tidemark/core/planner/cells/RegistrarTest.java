@@ -170,11 +170,24 @@ class RegistrarTest {
     east.join(first);
     Group scratch = Group.alone();
     Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
-    long mark = markOf(twin.join(scratch));
+    twin.join(scratch);
 
     Group afresh = Group.alone();
-    assertThat(markOf(twin.join(afresh))).isNotZero().isEqualTo(mark).isEqualTo(markOf(afresh));
+    assertThat(markOf(twin.join(afresh))).isNotZero().isEqualTo(markOf(afresh));
     assertThat(markOf(east.join(Group.alone()))).isZero();
+  }
+
+  @Test
+  void aCellThatLeavesARehearsalDoesNotGiveTheLiveServiceItsMark() {
+    east.join(first);
+    Group scratch = Group.alone();
+    Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE).join(scratch);
+    Group lab = Group.cell("lab", 9).join(scratch);
+    assertThat(markOf(lab)).isNotZero().isEqualTo(markOf(scratch));
+
+    lab.join(first);
+    assertThat(first.membership.cells().all()).hasSize(3);
+    assertThat(markOf(first)).isNotEqualTo(markOf(scratch));
   }
 
   @Test
