@@ -1026,3 +1026,5 @@ Models that tested these fixes, and had not written them, read the changed tests
 | `LongSortValuesTest` (fc738eea) | As strict, and closer to the limit on both sides. |
 
 `KeywordQueryTest` is as strict as before only by an expected failure, for [FIND-20](bugs/FIND-20.md).
+
+`LimitsOnAnyNodesTest` required a refusal of the deepest page by long groups, which [FIND-19](bugs/FIND-19.md)'s fix now answers. It now requires the same answer on three nodes and on one, and the refusal of that page when it is also sorted by those keywords.

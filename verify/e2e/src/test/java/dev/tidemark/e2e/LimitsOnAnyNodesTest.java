@@ -108,6 +108,7 @@ class LimitsOnAnyNodesTest {
     all.put("the deepest page", deepest);
     all.put("by long keywords", with(deepest, "sort", byName));
     all.put("of groups", with(deepest, "group_by", "brand"));
+    all.put("of long groups", with(deepest, "group_by", "name"));
     all.put("promoting", with(with(deepest, "promote", ids), "sort", byName));
     all.put("the most ids", Map.of("ids", ids, "limit", Limits.MAX_HITS));
     all.put("the most words", Map.of("query", typed, "highlight", true, "limit", Limits.MAX_HITS));
@@ -120,7 +121,7 @@ class LimitsOnAnyNodesTest {
     all.put("the longest vector", Map.of("vector", near, "limit", Limits.MAX_HITS));
     all.put("hybrid", Map.of("query", typed, "vector", with(near, "nearest", Limits.MAX_HITS)));
     all.put("refused rows", with(deepest, "select", List.of("name")));
-    all.put("refused groups", with(deepest, "group_by", "name"));
+    all.put("refused groups", with(with(deepest, "group_by", "name"), "sort", byName));
     all.put("refused values", Map.of("facets", List.of("name")));
     return all;
   }
