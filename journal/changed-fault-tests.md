@@ -1028,3 +1028,4 @@ Models that tested these fixes, and had not written them, read the changed tests
 `KeywordQueryTest` is as strict as before only by an expected failure, for [FIND-20](bugs/FIND-20.md).
 
 `LimitsOnAnyNodesTest` required a refusal of the deepest page by long groups, which [FIND-19](bugs/FIND-19.md)'s fix now answers. It now requires the same answer on three nodes and on one, and the refusal of that page when it is also sorted by those keywords.
+A model that had not written that change found it as strict. It found `RegistrarTest` **looser**, which no longer required equal marks. That check is back as the expected failure of [CLIENT-35](bugs/CLIENT-35.md).

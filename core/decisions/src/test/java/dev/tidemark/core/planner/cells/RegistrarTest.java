@@ -178,6 +178,19 @@ class RegistrarTest {
   }
 
   @Test
+  @KnownBug(id = "CLIENT-35", fails = "the mark that its clients know")
+  void aCopyKeepsItsNameThroughAFirstCellThatIsStartedAfresh() {
+    east.join(first);
+    Group scratch = Group.alone();
+    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
+    long mark = markOf(twin.join(scratch));
+
+    assertThat(markOf(twin.join(Group.alone())))
+        .as("the mark that its clients know")
+        .isEqualTo(mark);
+  }
+
+  @Test
   void aCellThatLeavesARehearsalDoesNotGiveTheLiveServiceItsMark() {
     east.join(first);
     Group scratch = Group.alone();
