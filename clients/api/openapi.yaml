@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tidemark
-  version: 0.6.0
+  version: 0.7.0
   description: |
     Every query node takes every call. Bodies are read as UTF-8 JSON whatever their Content-Type.
     Requests are strict: an unknown key is an error. Replies may gain keys in later releases. Each

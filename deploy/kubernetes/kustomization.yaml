@@ -5,7 +5,7 @@ namespace: tidemark
 resources: [services.yaml, coordinator.yaml, worker.yaml, node.yaml]
 
 images:
-  - {name: tidemark, newName: registry.example.com/tidemark, newTag: 0.6.0}
+  - {name: tidemark, newName: registry.example.com/tidemark, newTag: 0.7.0}
 
 configMapGenerator:
   - name: tidemark

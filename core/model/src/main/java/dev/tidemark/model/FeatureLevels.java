@@ -12,8 +12,11 @@ public record FeatureLevels(int lowest, int highest) {
   /** What release 0.6.0 adds to that. */
   public static final int SECOND = 2;
 
+  /** What release 0.7.0 adds to that. */
+  public static final int THIRD = 3;
+
   /** Of this release. One that adds a level also supports the highest of the release before. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, SECOND);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, THIRD);
 
   public boolean contains(int level) {
     return lowest <= level && level <= highest;

@@ -35,7 +35,7 @@ public final class Catalog {
    * The newest format of the log, snapshots and backups. From format 5 on, a record's meaning goes
    * by the feature level, and the format only keeps out the releases that lack that level.
    */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   private long position;
   private long term;

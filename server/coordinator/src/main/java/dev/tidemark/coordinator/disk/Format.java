@@ -61,7 +61,7 @@ public final class Format {
    * must not, since it would skip the fields that it does not know (StoredFormatsTest).
    */
   private static int versionAt(int level) {
-    return level >= FeatureLevels.SECOND ? VERSION : VERSION_OF_FIRST_LEVEL;
+    return VERSION_OF_FIRST_LEVEL + level - FeatureLevels.FIRST;
   }
 
   private static int levelOf(Object value) {
