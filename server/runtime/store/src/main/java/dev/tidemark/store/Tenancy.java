@@ -5,10 +5,13 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongPredicate;
@@ -123,6 +126,21 @@ public final class Tenancy {
 
   public void evict(long group) throws IOException {
     add(own, GROUPS, group, List.of(EVICTED));
+  }
+
+  /**
+   * The longest lease that any of the group's coordinators may hold. It is absent unless the group
+   * has run at feature level 3, before which a coordinator may acknowledge writes without one.
+   *
+   * <p>To outwait a group, {@link #evict} it first, then read this, and then wait that long. A
+   * coordinator records a lease before the look that begins it. So either this finds the lease, or
+   * that look finds the eviction.
+   */
+  public Optional<Duration> lease(long group) throws IOException {
+    return read(anywhere, GROUPS, group).stream()
+        .flatMap(note -> LeaseNote.parse(note).stream())
+        .map(LeaseNote::length)
+        .max(Comparator.naturalOrder());
   }
 
   public void addRestore(long source, String note) throws IOException {

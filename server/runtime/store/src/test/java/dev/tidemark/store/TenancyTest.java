@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +127,24 @@ class TenancyTest {
     assertThat(tenancy.exchangeNotes(CLUSTER, List.of("a", "b", "c", Tenancy.ADD_ONLY)))
         .containsExactly("a", Tenancy.MARKED);
     assertThat(root.resolve("groups/7.c")).doesNotExist();
+  }
+
+  @Test
+  void aGroupsLeaseIsTheLongestThatAMemberHasRecorded() throws IOException {
+    Files.createFile(Files.createDirectories(root.resolve("stores")).resolve("7.abc"));
+    assertThat(tenancy.lease(CLUSTER)).isEmpty();
+
+    tenancy.exchangeNotes(
+        CLUSTER,
+        List.of(
+            new LeaseNote("c1", Duration.ofSeconds(90)).text(),
+            new LeaseNote("c 2", Duration.ofSeconds(100)).text(),
+            new LeaseNote("c3", LeaseNote.DEFAULT).text(),
+            Tenancy.ADD_ONLY));
+    tenancy.evict(CLUSTER);
+
+    assertThat(tenancy.lease(CLUSTER)).contains(Duration.ofSeconds(100));
+    assertThat(tenancy.lease(CLUSTER + 1)).isEmpty();
   }
 
   @Test
