@@ -115,6 +115,22 @@ class TransportTest(unittest.TestCase):
             client.write("a", [{"id": "x"}])
         self.assertEqual([node.requests for node in reused], [[], []])
 
+    def test_takes_urls_one_by_one_or_in_any_collection(self) -> None:
+        nodes = [self.node(saves) for _ in range(2)]
+        urls = [node.url for node in nodes]
+        for given in urls, [urls], [tuple(urls)], [set(urls)], [iter(urls)], [urls[0], urls[1:]]:
+            with Tidemark(*given) as client:
+                for node in nodes:
+                    node.requests = []
+                for _ in range(40):
+                    client.write("a", [{"id": "x"}])
+            self.assertTrue(all(node.requests for node in nodes), given)
+
+    def test_says_what_a_url_is(self) -> None:
+        for wrong in [], ["localhost:7400"], [["http://a"]], None, 7400, b"http://a":
+            with self.subTest(wrong), self.assertRaisesRegex(ValueError, "URLs such as"):
+                Tidemark(wrong)
+
     def test_errors_cross_from_one_process_to_another(self) -> None:
         for error in TidemarkError("no_room", "full", True), TokenRefusal("stale", "old", "1.2"):
             error.add_note("in a worker")

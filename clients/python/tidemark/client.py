@@ -31,12 +31,12 @@ class Tidemark:
 
     def __init__(
         self,
-        *urls: str,
+        *urls: str | Iterable[str],
         token: str | None = None,
         timeout_s: float = 60,
         context: ssl.SSLContext | None = None,
     ) -> None:
-        self._transport = Transport(urls, context)
+        self._transport = Transport(_each_url(urls), context)
         self._headers = {"Content-Type": "application/json"}
         if token is not None:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
@@ -298,3 +298,10 @@ def _json(value: object) -> bytes:
         return json.dumps(value, allow_nan=False, separators=(",", ":")).encode()
     except (TypeError, ValueError) as cause:
         raise TidemarkError("bad_request", f"it cannot be sent as JSON: {cause}", False) from cause
+
+
+def _each_url(given: Iterable[str | Iterable[str]]) -> list[str]:
+    urls: list[str] = []
+    for some in given:
+        urls.extend(some if isinstance(some, Iterable) and not isinstance(some, str) else [some])
+    return urls

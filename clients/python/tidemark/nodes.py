@@ -19,7 +19,7 @@ class Nodes:
     """
 
     def __init__(self, urls: Sequence[str]) -> None:
-        if not urls or any(urlsplit(url).scheme not in ("http", "https") for url in urls):
+        if not urls or not all(map(_is_url, urls)):
             raise ValueError("give one or more URLs such as http://127.0.0.1:7400")
         self.cluster: str | None = None
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
@@ -52,3 +52,7 @@ class Nodes:
             for name, count in votes.most_common(1):
                 if 2 * count > len(self._urls):
                     self.cluster, self._lost, self._avoided_until = name, {}, {}
+
+
+def _is_url(url: object) -> bool:
+    return isinstance(url, str) and urlsplit(url).scheme in ("http", "https")

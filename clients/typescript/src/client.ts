@@ -444,9 +444,12 @@ function idsOf(rows: { id: string }[]): string[] {
   return rows.map((row) => row?.id);
 }
 
+/** Without one of these, a line would still be valid, and do something else. */
+const LINE_KEYS = ["_patch", "_upsert", "_delete", "_if", "_revision"];
+
 function linesOf(rows: object[]): string {
   for (const row of rows as Guards[]) {
-    requireOwn(row, ["_if", "_revision"]);
+    requireOwn(row, LINE_KEYS);
     requireSet(row?._if ?? []);
   }
   return rows.map(json).join("\n");

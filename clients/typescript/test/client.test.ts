@@ -354,7 +354,7 @@ test("nor does a bound that is a function or a symbol", async (t) => {
   }
 });
 
-test("a guard that JSON would drop is refused", async (t) => {
+test("a guard or a mark of a line that JSON would drop is refused", async (t) => {
   const node = await scripted(t, reply(200, { change: 1 }));
   const client = new Tidemark({ urls: [node.url] });
   const inherit = (hidden: object, own: object) => Object.assign(Object.create(hidden), own);
@@ -369,6 +369,10 @@ test("a guard that JSON would drop is refused", async (t) => {
     [{ ...row, _if: [{ ...bound, lt: { toJSON() {} } }] }, /lt has no JSON form/],
     [{ ...row, _if: [inherit({ lt: 5 }, bound)] }, /lt is inherited/],
     [inherit({ _revision: 3 }, row), /_revision is inherited/],
+    [inherit({ _patch: true }, { id: "x", price: 1 }), /_patch is inherited/],
+    [inherit({ _upsert: true }, { id: "x", _patch: true }), /_upsert is inherited/],
+    [inherit({ _delete: true }, { id: "x" }), /_delete is inherited/],
+    [Object.defineProperty({ id: "x" }, "_delete", { value: true }), /_delete is inherited or hid/],
   ] as [never, RegExp][]) {
     await assert.rejects(client.write("a", [guarded]), message);
     await assert.rejects(client.writeAt("a", [guarded], { source: "s", position: 1 }), message);
