@@ -74,6 +74,37 @@ class LostDisksTest {
     }
   }
 
+  /** The archive's first file has every change here, so the lag ends the moment it is written. */
+  @Test
+  void theArchivesEndIsKnownOnceStatusShowsNoLag() {
+    try (LocalCluster cluster =
+        Clusters.named("lost-disks-at-once").nodes(1).faultHooks(true).start()) {
+      var http = new Http(cluster.url());
+      List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
+      List<LocalProcess> others =
+          cluster.processes().stream().filter(each -> !group.contains(each)).toList();
+      Eventually.suffer(
+          others, new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of()));
+      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+      Eventually.holds(() -> http.post(SHOP + "/search", "{}").ok());
+      LocalProcess leader = cluster.process(http.get("/v1/cluster").ok().get("leader").asString());
+
+      others.forEach(each -> each.setFaults(FaultPlan.NONE));
+      Eventually.holds(
+          () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+      leader.kill();
+      group.forEach(LocalProcess::kill);
+      group.forEach(LocalProcess::wipe);
+      group.forEach(LocalProcess::start);
+
+      Eventually.holds(
+          () ->
+              assertThatCode(() -> cluster.restoreArchive(group.getFirst()))
+                  .doesNotThrowAnyException());
+      Eventually.holds(() -> http.get(SHOP).ok());
+    }
+  }
+
   @Test
   void aCollectionThatIsCreatedBeforeTheStoreAnswersReusesNoNumbers() {
     try (LocalCluster cluster =

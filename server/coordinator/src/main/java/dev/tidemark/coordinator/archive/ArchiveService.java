@@ -50,6 +50,7 @@ public final class ArchiveService implements AutoCloseable {
   private final FormerTenant formerTenant;
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable String lastFailure;
+  private volatile @Nullable ArchiveEnd told;
 
   public ArchiveService(Archiver.Host host, Reach reach, UnarchivedLog log, Duration history) {
     this.host = host;
@@ -81,19 +82,35 @@ public final class ArchiveService implements AutoCloseable {
                             .get()
                             .forEach(address -> wire.connection(address).send(PROGRESS, news)));
     var _ = Periodic.schedule(wire.eventLoop(), tell, 0, TELL_EVERY_MS, TimeUnit.MILLISECONDS);
-    var _ =
-        Periodic.schedule(wire.eventLoop(), this::tellEnd, 0, TELL_EVERY_MS, TimeUnit.MILLISECONDS);
+    Runnable tellEnd = () -> end().ifPresent(this::tell);
+    var _ = Periodic.schedule(wire.eventLoop(), tellEnd, 0, TELL_EVERY_MS, TimeUnit.MILLISECONDS);
   }
 
-  private void tellEnd() {
+  private Optional<ArchiveEnd> end() {
     if (!log.hasAnythingToArchive() || host.leadingTerm() == 0) {
-      return;
+      return Optional.empty();
     }
     long lagMs = log.lagMs(); // First, so that no lag is paired with an earlier file.
     String lastKey = archiver.ownProgress().map(ArchiveProgress::lastKey).orElse(null);
-    var end = new ArchiveEnd(host.cluster(), lastKey, lagMs, System.currentTimeMillis());
+    return Optional.of(new ArchiveEnd(host.cluster(), lastKey, lagMs, System.currentTimeMillis()));
+  }
+
+  private void tell(ArchiveEnd end) {
     for (Reach.Kind kind : Reach.Kind.values()) {
       reach.connections(kind).forEach(peer -> peer.send(ArchiveEnd.TOPIC, end));
+    }
+    told = end;
+  }
+
+  /**
+   * Whoever reads that the archive has no lag may stop the coordinators at once, and restore. That
+   * was refused if the nodes had yet to hear the same ({@code LostDisksTest}).
+   */
+  private void tellOfCatchingUp(ArchiveEnd end) {
+    ArchiveEnd last = told;
+    if (end.lagMs() == 0
+        && (last == null || last.lagMs() > 0 || !Objects.equals(last.lastKey(), end.lastKey()))) {
+      tell(end);
     }
   }
 
@@ -197,7 +214,9 @@ public final class ArchiveService implements AutoCloseable {
   }
 
   public ClusterStatus addTo(ClusterStatus status) {
-    long lagMs = log.lagMs();
+    Optional<ArchiveEnd> end = end();
+    end.ifPresent(this::tellOfCatchingUp);
+    long lagMs = end.map(ArchiveEnd::lagMs).orElseGet(log::lagMs);
     if (lagMs <= ALLOWED_LAG_MS) {
       return status.withArchive(lagMs, List.of());
     }

@@ -32,7 +32,9 @@ public record ArchiveEnd(long cluster, @Nullable String lastKey, long lagMs, lon
 
     /**
      * One process's next word. If that names no file, it keeps the last one's file and the start of
-     * its lag, of which a leader that has restarted knows nothing ({@code ArchiveEndTest}).
+     * its lag, of which a leader that has restarted knows nothing. A restored cluster does not take
+     * on the lag of the one that it replaced, or the time of the restore would count as lost
+     * changes ({@code ArchiveEndTest}).
      */
     Heard then(ArchiveEnd next) {
       if (next.lastKey != null || ends.isEmpty()) {
@@ -40,7 +42,7 @@ public record ArchiveEnd(long cluster, @Nullable String lastKey, long lagMs, lon
       }
       ArchiveEnd last = ends.getLast();
       long lagMs =
-          last.lagMs == 0
+          last.lagMs == 0 || last.cluster != next.cluster
               ? next.lagMs
               : Math.max(next.lagMs, last.lagMs + next.timeMs - last.timeMs);
       return new Heard(List.of(new ArchiveEnd(next.cluster, last.lastKey, lagMs, next.timeMs)));

@@ -18,4 +18,16 @@ class ArchiveEndTest {
     assertThat(heard.then(caughtUp).then(new ArchiveEnd(1, null, 1, 200_000)).ends())
         .containsExactly(new ArchiveEnd(1, "b", 1, 200_000));
   }
+
+  @Test
+  void aRestoredClusterHasOnlyItsOwnLag() {
+    ArchiveEnd.Heard replaced = ArchiveEnd.Heard.NOTHING.then(new ArchiveEnd(1, "a", 300, 100_000));
+    ArchiveEnd.Heard restored = replaced.then(new ArchiveEnd(2, null, 700, 160_000));
+    assertThat(restored.ends()).containsExactly(new ArchiveEnd(2, "a", 700, 160_000));
+
+    assertThat(restored.then(new ArchiveEnd(2, null, 1, 190_000)).ends())
+        .containsExactly(new ArchiveEnd(2, "a", 30_700, 190_000));
+    assertThat(restored.then(new ArchiveEnd(3, null, 1, 190_000)).ends())
+        .containsExactly(new ArchiveEnd(3, "a", 1, 190_000));
+  }
 }
