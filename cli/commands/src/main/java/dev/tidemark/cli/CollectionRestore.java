@@ -3,7 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.api.Checks;
 import dev.tidemark.coordinator.backup.CollectionRecovery;
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;

@@ -4,7 +4,7 @@ import dev.tidemark.coordinator.archive.StartCheck;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailSpan;

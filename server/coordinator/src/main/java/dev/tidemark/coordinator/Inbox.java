@@ -1,11 +1,11 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardLines;

@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;

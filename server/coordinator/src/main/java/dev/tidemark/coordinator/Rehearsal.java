@@ -2,8 +2,8 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.planner.state.Adviser;

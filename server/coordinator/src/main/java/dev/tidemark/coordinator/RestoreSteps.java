@@ -3,7 +3,7 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;

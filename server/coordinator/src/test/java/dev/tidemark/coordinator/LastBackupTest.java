@@ -6,7 +6,7 @@ import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.NameGuards;
+import dev.tidemark.core.catalog.calls.NameGuards;
 import dev.tidemark.model.FeatureLevels;
 import java.io.IOException;
 import java.util.List;

@@ -3,10 +3,10 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;

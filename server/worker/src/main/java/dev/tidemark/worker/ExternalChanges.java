@@ -1,6 +1,6 @@
 package dev.tidemark.worker;
 
-import dev.tidemark.core.catalog.CallRules;
+import dev.tidemark.core.catalog.calls.CallRules;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.core.write.Write;
 import dev.tidemark.engine.BuiltSegment;

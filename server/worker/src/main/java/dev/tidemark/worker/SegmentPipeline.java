@@ -3,7 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
-import dev.tidemark.core.catalog.CallRules;
+import dev.tidemark.core.catalog.calls.CallRules;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;

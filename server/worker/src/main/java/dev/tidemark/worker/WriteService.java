@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What query nodes ask of a worker. Large writes have their own lane, so small ones never wait. */
 final class WriteService implements AutoCloseable {
-  static final long SMALL_BYTES = Sealer.SMALL_BYTES;
+  static final long SMALL_BYTES = Call.Append.MAX_BYTES;
   private static final int MAX_SMALL_WRITES = 512;
   private static final int MAX_LARGE_WRITES = 32;
   private static final Duration GRACE = Duration.ofSeconds(2);

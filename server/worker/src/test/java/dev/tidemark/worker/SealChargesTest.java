@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.RowParser;
-import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Reservations;

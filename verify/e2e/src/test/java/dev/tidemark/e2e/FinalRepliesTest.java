@@ -3,7 +3,7 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.Headers;
-import dev.tidemark.core.write.Sealer;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -87,7 +87,8 @@ class FinalRepliesTest {
   /** The other worker is paused too, until a twin has arrived that cannot be called off. */
   private static boolean aTwinIn(LocalProcess worker, String path, String field) {
     String line =
-        "{\"id\": \"a\", \"n\": 1, \"%s\": 1%s}".formatted(field, " ".repeat(Sealer.SMALL_BYTES));
+        "{\"id\": \"a\", \"n\": 1, \"%s\": 1%s}"
+            .formatted(field, " ".repeat(Call.Append.MAX_BYTES));
     LocalProcess node = cluster.process("n1");
     List<LocalProcess> workers = cluster.processes(Role.WORKER);
     // A connection that is opened in the pause would carry nothing.

@@ -7,7 +7,7 @@ import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.wire.Wire;

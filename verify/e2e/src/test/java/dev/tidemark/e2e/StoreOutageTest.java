@@ -3,7 +3,7 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tidemark.core.write.Sealer;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.wire.FaultPlan;
@@ -70,7 +70,7 @@ class StoreOutageTest {
   void whileNoNodeCanReadTheStoreABulkWriteIsServedOrCanBeRetried() {
     try (LocalCluster cluster = Clusters.named("no-reader").nodes(2).faultHooks(true).start()) {
       var http = new Http(cluster.url());
-      String padding = " ".repeat(Sealer.SMALL_BYTES);
+      String padding = " ".repeat(Call.Append.MAX_BYTES);
       http.put(SHOP, "{\"shards\": 4, \"fields\": {}}").ok();
       Revised.read(() -> http.post(SHOP + "/rows", "{\"id\": \"a\"}" + padding));
       String rows =

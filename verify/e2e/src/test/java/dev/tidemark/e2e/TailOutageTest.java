@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.core.catalog.LogRoom;
-import dev.tidemark.core.write.Sealer;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -178,7 +178,7 @@ class TailOutageTest {
 
       // A seal now overtakes a tail for which the node has no room twice.
       cluster.process("w1").start();
-      String large = "{\"id\": \"large\"}" + " ".repeat(Sealer.SMALL_BYTES);
+      String large = "{\"id\": \"large\"}" + " ".repeat(Call.Append.MAX_BYTES);
       long change = Revised.read(() -> http.post(rows, large)).path("change").asLong();
 
       assertThat(

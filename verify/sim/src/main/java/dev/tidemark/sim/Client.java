@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;

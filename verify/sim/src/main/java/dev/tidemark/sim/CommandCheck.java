@@ -1,7 +1,7 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.calls.CallRules;
 import dev.tidemark.model.Change;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ReplicaReport;

@@ -1,8 +1,8 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.write.Arrival;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;

@@ -1,7 +1,7 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package dev.tidemark.sim;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.ChangesSinceFork;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.Transfer;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.Transfer;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.Read;

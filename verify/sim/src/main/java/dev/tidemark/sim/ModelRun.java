@@ -1,10 +1,10 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.InPlaceRestore;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.InPlaceRestore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;

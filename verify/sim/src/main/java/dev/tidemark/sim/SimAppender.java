@@ -1,7 +1,7 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.write.TailWriter;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;

@@ -1,9 +1,9 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.DelayedTokenSource;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;

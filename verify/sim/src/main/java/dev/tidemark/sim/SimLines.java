@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.write.Sealer;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
 import java.nio.ByteBuffer;
@@ -19,7 +19,7 @@ final class SimLines {
   private SimLines() {}
 
   static boolean isSmall(List<Row> rows) {
-    return rows.stream().mapToLong(Row::bytes).sum() <= Sealer.SMALL_BYTES;
+    return rows.stream().mapToLong(Row::bytes).sum() <= Call.Append.MAX_BYTES;
   }
 
   static List<ShardLines> of(List<Row> rows, int shards) {

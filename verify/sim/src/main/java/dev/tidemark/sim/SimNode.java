@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.Breaks;
+import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.entry.WaitingSearches;
 import dev.tidemark.core.keeper.Load;

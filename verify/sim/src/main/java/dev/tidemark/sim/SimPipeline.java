@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.write.Sealer;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes model rows of a trial's lines, and builds its pipeline's changes with the model engine. */
 final class SimPipeline {
   /** Enough real rows for one model row to be too large for the log. */
-  private static final int BULK = Sealer.SMALL_BYTES / Row.BYTES + 1;
+  private static final int BULK = Call.Append.MAX_BYTES / Row.BYTES + 1;
 
   /** Every number of shards that a trial uses divides this, so each opaque file is on shard 0. */
   private static final int STRIDE = 12;

@@ -4,7 +4,7 @@ import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;

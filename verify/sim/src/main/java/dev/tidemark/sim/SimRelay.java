@@ -1,10 +1,10 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.DelayedTokenSource;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -1,7 +1,7 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.core.write.Write;
 import dev.tidemark.model.BuildRules;

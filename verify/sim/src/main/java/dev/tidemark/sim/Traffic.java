@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.entry.Read;
 import java.util.List;
 import java.util.function.Supplier;

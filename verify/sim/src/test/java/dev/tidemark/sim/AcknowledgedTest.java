@@ -2,8 +2,8 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Residency;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Restore;
-import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.history.Restore;
+import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.planner.RestoreStep;

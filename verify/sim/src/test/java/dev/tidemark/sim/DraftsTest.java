@@ -2,9 +2,9 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;

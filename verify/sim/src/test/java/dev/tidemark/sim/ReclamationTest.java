@@ -2,7 +2,7 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.StoredObject;

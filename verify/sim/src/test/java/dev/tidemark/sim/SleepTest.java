@@ -3,7 +3,7 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.core.catalog.collection.Coverage;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;

@@ -2,7 +2,7 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.known.KnownBug;

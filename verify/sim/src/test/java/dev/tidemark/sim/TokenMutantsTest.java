@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Shows that the simulator catches the removal of each rule about late and repeated calls. */
 @EnabledIfEnvironmentVariable(named = "TIDEMARK_TEST_MUTANTS", matches = ".+")
 class TokenMutantsTest {
-  private static final String RULES = "catalog/CallRules.java";
+  private static final String RULES = "catalog/calls/CallRules.java";
   private static final String LATE_DROP = "DROP call-\\d+ of c. took effect after the later";
 
   @TempDir Path folder;

@@ -2,7 +2,7 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;

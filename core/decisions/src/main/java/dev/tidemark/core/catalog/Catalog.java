@@ -1,5 +1,14 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.Checkpoint;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Counters;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.Placement;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
@@ -339,8 +348,8 @@ public final class Catalog {
     edit.placedAt(++revision);
     add(edit.result());
     loggedBytes += state.loggedBytes();
-    CallRules.receiptsOfRestored(state).forEach(receipts::put);
-    revisions.mark(CallRules.subjectsOfRestored(state.spec()), uploadEpoch, floor);
+    FileReceipts.ofRestored(state).forEach(receipts::put);
+    revisions.mark(SubjectNames.ofRestored(state.spec()), uploadEpoch, floor);
   }
 
   /** Returns the collection's id. */
@@ -472,11 +481,11 @@ public final class Catalog {
         uploadEpoch, revisions.latest(), level < FeatureLevels.SECOND ? 0 : cell().inTokens());
   }
 
-  CellId cell() {
+  public CellId cell() {
     return directory.cells().map(Cells::self).orElse(CellId.FIRST);
   }
 
-  Revisions revisions() {
+  public Revisions revisions() {
     return revisions;
   }
 

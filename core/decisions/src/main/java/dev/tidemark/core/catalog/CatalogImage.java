@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.FeatureLevels;

@@ -2,6 +2,15 @@ package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.core.catalog.calls.NameGuards;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.DropAfterBackup;
+import dev.tidemark.core.catalog.collection.OpaqueCompaction;
+import dev.tidemark.core.catalog.collection.Placement;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.protocol.AgedReceipt;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.SearchUsage;

@@ -61,7 +61,7 @@ public final class CellDirectory {
   }
 
   /** Why {@code backup} does not belong in the cell that {@code live} is, if it does not. */
-  static Optional<String> obstacle(CatalogImage live, CatalogImage backup) {
+  public static Optional<String> obstacle(CatalogImage live, CatalogImage backup) {
     Image here = live.directory();
     if (here == null) {
       return Optional.empty();
@@ -78,7 +78,7 @@ public final class CellDirectory {
   }
 
   /** The directory of {@code live} once {@code backup} is restored into it. */
-  static @Nullable Image restored(CatalogImage live, CatalogImage backup, long base) {
+  public static @Nullable Image restored(CatalogImage live, CatalogImage backup, long base) {
     Image here = live.directory();
     CellId source = idOf(backup);
     if (!source.isFirst()) {
@@ -134,14 +134,14 @@ public final class CellDirectory {
    * A cell that has had a break is still the one that it was. If it counted as just restored, one
    * that had been replaced would displace its successor ({@code RegistrarTest}).
    */
-  void remain(CellId self) {
+  public void remain(CellId self) {
     if (cells != null && !self.isFirst()) {
       cells = cells.resumed(self.afterBreak(), cells.all());
     }
   }
 
   /** Has a first cell that may have lost names hear every other cell's before it gives out any. */
-  void awaitOthers() {
+  public void awaitOthers() {
     if (cells != null && cells.self().isFirst()) {
       List<Cells.Member> all =
           cells.all().stream().map(each -> awaited(each, each.gateways())).toList();

@@ -1,5 +1,12 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.Alterations;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.DropAfterBackup;
+import dev.tidemark.core.catalog.collection.FlushRules;
+import dev.tidemark.core.catalog.collection.OpaqueCompaction;
+import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.catalog.collection.Withdrawal;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -14,7 +21,6 @@ import dev.tidemark.model.Reindex;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a change may be saved. The catalog applies only changes that passed. */
 public final class ChangeRules {
-  static final String BEING_REPLACED =
-      "all of its rows are being replaced, by a publish or a rollback";
 
   private ChangeRules() {}
 
@@ -73,7 +77,7 @@ public final class ChangeRules {
         && !(change instanceof Change.Withdraw)
         && OpaqueCompaction.sealAmendedBy(state, change).isEmpty()
         && Alterations.fillingSwappedBy(state, change).isEmpty()) {
-      throw conflict(BEING_REPLACED);
+      throw conflict(Alterations.BEING_REPLACED);
     }
   }
 
@@ -244,19 +248,6 @@ public final class ChangeRules {
         .anyMatch(it -> it.segment() == input.segment() && it.shards().containsAll(input.shards()));
   }
 
-  /** For each segment of current, the shards that a waiting compaction has taken from it. */
-  public static Map<Long, ShardSet> taken(CollectionState state) {
-    var taken = new HashMap<Long, ShardSet>();
-    for (Waiting change : state.waiting()) {
-      if (change instanceof Waiting.Compaction compaction) {
-        compaction
-            .inputs()
-            .forEach(input -> taken.merge(input.segment(), input.shards(), ShardSet::union));
-      }
-    }
-    return taken;
-  }
-
   private static boolean isOfSummary(Change.Compact compact) {
     return compact.outputs().size() == 1 && compact.outputs().getFirst().isSummary();
   }
@@ -393,7 +384,7 @@ public final class ChangeRules {
 
   private static void checkInputs(CollectionState state, List<Change.Input> inputs) {
     requireUnaltered(state, inputs.stream().map(Change.Input::segment));
-    Map<Long, ShardSet> taken = taken(state);
+    Map<Long, ShardSet> taken = state.takenByCompactions();
     for (Change.Input input : inputs) {
       ShardSet free =
           state
@@ -509,5 +500,22 @@ public final class ChangeRules {
 
   private static TidemarkException conflict(String message) {
     return new TidemarkException(ErrorCode.CONFLICT, message);
+  }
+
+  /** A cluster that has no cells moves nothing, so its drops are never refused. */
+  public static void requireNothingLostByDrop(Catalog catalog, CollectionState state) {
+    DropAfterBackup.Mark backedUp = state.backedUp();
+    boolean hasDrafts = !catalog.draftsOf(state.spec().name()).isEmpty(); // No restore takes those.
+    if (backedUp != null
+        && (backedUp.contents() != DropAfterBackup.contentsOf(state) || hasDrafts)
+        && catalog.directory().cells().isPresent()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          ("%1$s has drafts or has changed since a backup of it alone, so a move to another cell would lose"
+                  + " changes. If you are moving it, run that backup again with --drop. If it is"
+                  + " spoiled or unwanted, leave the backup as it is and run `tidemark drop %1$s"
+                  + " --discard-changes`, or send {\"discard_changes\": true}")
+              .formatted(state.spec().name()));
+    }
   }
 }

@@ -1,5 +1,26 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.Alterations;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.Checkpoint;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Counters;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.DropAfterBackup;
+import dev.tidemark.core.catalog.collection.FlushRules;
+import dev.tidemark.core.catalog.collection.Followed;
+import dev.tidemark.core.catalog.collection.FurthestPositions;
+import dev.tidemark.core.catalog.collection.MovedPositions;
+import dev.tidemark.core.catalog.collection.OpaqueCompaction;
+import dev.tidemark.core.catalog.collection.Placement;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Sources;
+import dev.tidemark.core.catalog.collection.Step;
+import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.catalog.collection.Transfer;
+import dev.tidemark.core.catalog.collection.Unseen;
+import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.catalog.collection.Withdrawal;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -26,7 +47,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one record to one collection: a mutable copy of a {@link CollectionState}. */
-final class CollectionEdit {
+public final class CollectionEdit {
   private final CollectionState before;
   private CollectionSpec spec;
   private Placement placement;
@@ -50,7 +71,7 @@ final class CollectionEdit {
   private @Nullable FurthestPositions furthest;
   private DropAfterBackup.@Nullable Mark backedUp;
 
-  CollectionEdit(CollectionState state) {
+  public CollectionEdit(CollectionState state) {
     before = state;
     spec = state.spec();
     placement = state.placement();
@@ -75,7 +96,7 @@ final class CollectionEdit {
     backedUp = state.backedUp();
   }
 
-  CollectionState result() {
+  public CollectionState result() {
     return new CollectionState(
         spec,
         placement,
@@ -115,7 +136,7 @@ final class CollectionEdit {
     placedAt = revision;
   }
 
-  void ageOffset(long epochs) {
+  public void ageOffset(long epochs) {
     ageOffset = epochs;
   }
 
@@ -179,7 +200,7 @@ final class CollectionEdit {
   /** Returns the write's number. */
   long append(CatalogRecord.Appended write, long age) {
     if (draft == null) {
-      tail = tail.append(++lastChange, lastSeal, age, write);
+      tail = tail.append(++lastChange, lastSeal, age, write.patchCharge(), write.lines());
     } else {
       sinceFork().changed();
       addLines(before.newestSpec(), List.of(new TailEntry(0, age, 0, 0, write.lines())));
@@ -296,7 +317,7 @@ final class CollectionEdit {
     noteFurthest(FurthestPositions.of(before).afterSwitch(before.sources(), sources), level);
   }
 
-  void noteFurthest(FurthestPositions positions, int level) {
+  public void noteFurthest(FurthestPositions positions, int level) {
     if (level >= FeatureLevels.SECOND) {
       furthest = positions;
     }
@@ -475,7 +496,7 @@ final class CollectionEdit {
             .toList();
   }
 
-  void forget(String checkpoint) {
+  public void forget(String checkpoint) {
     checkpoints = checkpoints.stream().filter(each -> !each.name().equals(checkpoint)).toList();
   }
 

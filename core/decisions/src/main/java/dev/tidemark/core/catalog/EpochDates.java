@@ -9,7 +9,7 @@ import java.util.List;
  * are grounds for a refusal and never for carrying a call out again ({@code EpochsTest}).
  */
 public final class EpochDates {
-  static final long UNDATED = 0;
+  public static final long UNDATED = 0;
 
   /** By age, as far back as any has a date. */
   private final List<Long> dates;

@@ -1,5 +1,7 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
@@ -48,7 +50,7 @@ public final class FileUse {
           .filter(
               name ->
                   name.uploadEpoch() < catalog.uploadFloor()
-                      || CallRules.wasCommitted(catalog, name))
+                      || FileReceipts.wasCommitted(catalog, name))
           .ifPresent(
               name -> {
                 unused.add(file);

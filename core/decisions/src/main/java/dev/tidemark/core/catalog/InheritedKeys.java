@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.AgedReceipt;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -159,7 +160,7 @@ public final class InheritedKeys {
     long ofSwitches = Receipts.family(state.spec().name());
     long last = state.counters().change();
     return table
-        .recent(digest -> digest != CallRules.OF_FILE)
+        .recent(digest -> digest != FileReceipts.DIGEST)
         .filter(it -> it.age() + since <= Receipts.RECENT_EPOCHS)
         .filter(it -> it.change() <= last || it.digest() == ofSwitches || it.digest() == 0)
         .map(

@@ -1,5 +1,7 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.CollectionState;
+
 /**
  * Bounds the objects that are in the log and not yet in the store: a draft's small writes, and the
  * small segments that workers build for it. They are on the heap of every coordinator, and in every

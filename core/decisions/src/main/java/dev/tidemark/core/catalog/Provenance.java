@@ -141,7 +141,7 @@ public record Provenance(
   }
 
   /** A restore leaves the store as it is, and with it the files that a fork has lost track of. */
-  Provenance restoredFrom(Provenance backup) {
+  public Provenance restoredFrom(Provenance backup) {
     return new Provenance(
         store,
         stamp,
@@ -154,11 +154,11 @@ public record Provenance(
   }
 
   /** The last collection id of a catalog that has made none. A fork raises it with the rest. */
-  long lastIdWhileNew() {
+  public long lastIdWhileNew() {
     return !forks.isEmpty() && forks.getLast().wasNew() ? forks.getLast().base() : 0;
   }
 
-  Provenance forked(Fork fork) {
+  public Provenance forked(Fork fork) {
     return new Provenance(
         store,
         0,

@@ -1,5 +1,8 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.calls.Fences;
+import dev.tidemark.core.catalog.calls.RecreatedCollections;
 import dev.tidemark.core.protocol.AgedReceipt;
 
 /**
@@ -13,7 +16,7 @@ import dev.tidemark.core.protocol.AgedReceipt;
  */
 public record Receipt(long key, long digest, long change) {
   /** Of a stamp, these are 32 bits for the body and 16 for the request's id. */
-  static final long DIGEST_MASK = 0x00ff_ff00_ffff_ffffL;
+  public static final long DIGEST_MASK = 0x00ff_ff00_ffff_ffffL;
 
   public Receipt {
     digest &= DIGEST_MASK;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.protocol.AgedReceipt;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NumberedKey;
@@ -152,7 +152,7 @@ public final class Receipts {
   }
 
   /** The receipt of a text in a collection, or in those that it was restored from. */
-  Optional<Receipt> find(long id, String text) {
+  public Optional<Receipt> find(long id, String text) {
     return find(key(id, text)).or(() -> inherited.find(id, text));
   }
 
@@ -160,7 +160,7 @@ public final class Receipts {
    * How many epochs have begun since a receipt that was found here was made. There is no answer for
    * one that has come from another catalog, whose epochs and outages were not this one's.
    */
-  OptionalInt ageOf(Receipt found) {
+  public OptionalInt ageOf(Receipt found) {
     if (found.equals(windows.find(found.key()))) {
       return OptionalInt.of(0);
     }
@@ -170,7 +170,7 @@ public final class Receipts {
   }
 
   /** Whether the dates show that a receipt that was found here should have expired by now. */
-  boolean hasOutlasted(Receipt found) {
+  public boolean hasOutlasted(Receipt found) {
     OptionalInt age = ageOf(found);
     long dateMs =
         age.isPresent()
@@ -192,7 +192,7 @@ public final class Receipts {
   }
 
   /** Whether the write may have been saved although it has no receipt. */
-  boolean mayHaveDropped(long id, NumberedKey write) {
+  public boolean mayHaveDropped(long id, NumberedKey write) {
     return write.number()
         < Math.max(windows.floorOf(write.writer()), inherited.floorOf(id, write.writer()));
   }
@@ -202,7 +202,7 @@ public final class Receipts {
   }
 
   /** Those in the table that have such a digest, and are worth taking to another catalog. */
-  Stream<AgedReceipt> recent(LongPredicate digests) {
+  public Stream<AgedReceipt> recent(LongPredicate digests) {
     return table
         .recent(digests)
         .map(it -> it.dated(adoptedDates.getOrDefault(it.key(), dates.dateOf(it.age()))));
@@ -253,13 +253,13 @@ public final class Receipts {
   }
 
   /** Counts receipts that a collection or one of its drafts adds. */
-  void charge(String collection, long count) {
+  public void charge(String collection, long count) {
     if (size() >= limit) {
       chargeShare(DraftName.owner(collection), count);
     }
   }
 
-  void chargeShare(String share, long count) {
+  public void chargeShare(String share, long count) {
     charged.merge(share, count, Long::sum);
     chargedInAll += count;
   }
@@ -269,7 +269,7 @@ public final class Receipts {
    * for the others. A flood through many collections leaves little, so each of the cell's {@code
    * collections} also has a part that no other can take ({@code ReceiptSharesTest}).
    */
-  void requireRoom(String collection, int count, int collections) {
+  public void requireRoom(String collection, int count, int collections) {
     if (size() + count > limit && !hasShare(DraftName.owner(collection), count, collections)) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
@@ -277,7 +277,7 @@ public final class Receipts {
     }
   }
 
-  boolean hasShare(String share, long count, int collections) {
+  public boolean hasShare(String share, long count, int collections) {
     long room = limit / CROWDED_EPOCHS_SHARE;
     long own = charged.getOrDefault(share, 0L) + count;
     long assured = Math.max(LEAST_ASSURED, room / ASSURED_SHARE / Math.max(1, collections));

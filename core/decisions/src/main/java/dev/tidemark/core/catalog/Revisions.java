@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,7 +50,7 @@ public final class Revisions {
   /** Oldest first. */
   private final List<Jump> jumps = new ArrayList<>();
 
-  Revisions(@Nullable Image image) {
+  public Revisions(@Nullable Image image) {
     load(image);
   }
 
@@ -73,7 +74,7 @@ public final class Revisions {
   }
 
   /** The revision at which it last changed, or 0 if no token that is still good predates that. */
-  long of(String subject) {
+  public long of(String subject) {
     Mark mark = marks.get(subject);
     return mark == null ? 0 : mark.revision();
   }
@@ -91,29 +92,29 @@ public final class Revisions {
   }
 
   /** The ids of the collections of this name that have been dropped since the token. */
-  LongStream droppedSince(WriteToken token, String name) {
+  public LongStream droppedSince(WriteToken token, String name) {
     return dropped.stream()
         .filter(each -> each.last().revision() >= token.revision() && each.name().equals(name))
         .mapToLong(Dropped::id);
   }
 
-  Stream<String> droppedNames() {
+  public Stream<String> droppedNames() {
     return dropped.stream().map(Dropped::name);
   }
 
   /** The rest of each subject that begins so. */
-  Stream<String> subjectsAfter(String prefix) {
+  public Stream<String> subjectsAfter(String prefix) {
     return marks.keySet().stream()
         .filter(subject -> subject.startsWith(prefix))
         .map(subject -> subject.substring(prefix.length()));
   }
 
-  int subjects() {
+  public int subjects() {
     return marks.size();
   }
 
   /** Goes on after a break, at which no time passed, from what the catalog had before it. */
-  void resume(CatalogImage before, long base) {
+  public void resume(CatalogImage before, long base) {
     load(before.revisions());
     long skipped = base - before.uploadEpoch();
     marks.replaceAll((_, mark) -> mark.laterBy(skipped));
@@ -123,7 +124,7 @@ public final class Revisions {
   }
 
   /** The first revision after the last break that a good token can predate, or 0. */
-  long lastBreak() {
+  public long lastBreak() {
     return jumps.isEmpty() ? 0 : jumps.getLast().to().revision();
   }
 
@@ -131,7 +132,7 @@ public final class Revisions {
    * The same moment in today's numbering of epochs, so that a break makes no token older. One from
    * the part of the log that was lost is as young as the part that was kept.
    */
-  WriteToken pastBreaks(WriteToken token) {
+  public WriteToken pastBreaks(WriteToken token) {
     if (token.revision() >= lastBreak()) {
       return token;
     }

@@ -1,5 +1,11 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.Followed;
+import dev.tidemark.core.catalog.collection.Transfer;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;

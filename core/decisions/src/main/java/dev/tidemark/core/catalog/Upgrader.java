@@ -1,5 +1,10 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Transfer;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.Piece;

@@ -2,6 +2,7 @@ package dev.tidemark.core.entry;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Lease;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.core.protocol.Timing;
 import java.util.Collections;
 import java.util.LinkedHashSet;

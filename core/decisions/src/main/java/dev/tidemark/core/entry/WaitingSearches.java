@@ -1,6 +1,7 @@
 package dev.tidemark.core.entry;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;

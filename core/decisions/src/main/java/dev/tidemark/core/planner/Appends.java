@@ -1,10 +1,9 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.CallRules;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.LogRoom;
-import dev.tidemark.core.catalog.Tail;
-import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.jobs.Jobs;
@@ -13,6 +12,7 @@ import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;

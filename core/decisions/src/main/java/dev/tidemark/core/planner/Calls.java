@@ -1,12 +1,13 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.CallCharge;
-import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.DropAfterBackup;
-import dev.tidemark.core.catalog.Fences;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.ChangeRules;
+import dev.tidemark.core.catalog.calls.CallCharge;
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.calls.Fences;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.DropAfterBackup;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
 import dev.tidemark.core.planner.draft.Drafts;
@@ -21,8 +22,8 @@ import dev.tidemark.core.planner.status.CellView;
 import dev.tidemark.core.planner.status.Listings;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.protocol.Route;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
@@ -173,7 +174,7 @@ final class Calls {
   private void requireDroppable(Call.Drop drop) {
     drafts.requireRightToDiscard(drop);
     if (!drop.discards()) {
-      DropAfterBackup.requireNothingLost(
+      ChangeRules.requireNothingLostByDrop(
           planner.catalog(), runtimes.get(drop.collection()).state());
     }
   }

@@ -1,12 +1,12 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.RestoreLease;
-import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.core.planner.RestoreStep.Progress;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.draft.Checkpoints;

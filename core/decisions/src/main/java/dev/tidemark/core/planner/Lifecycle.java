@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.residency.Wakes;

@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.EpochDates;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.draft.Drafts;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaSet;

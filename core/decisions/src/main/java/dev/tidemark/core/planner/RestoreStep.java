@@ -3,7 +3,7 @@ package dev.tidemark.core.planner;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.InheritedKeys;
 import dev.tidemark.core.catalog.RestoreLease;
-import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.catalog.history.SavedCollection;
 
 /** What the restore of one collection asks of the leader, in this order. Each is safe to repeat. */
 public sealed interface RestoreStep {

@@ -1,23 +1,22 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.Alterations;
-import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.FlushRules;
-import dev.tidemark.core.catalog.HistoryRules;
-import dev.tidemark.core.catalog.OpaqueCompaction;
-import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.catalog.Withdrawal;
 import dev.tidemark.core.catalog.Written;
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.collection.Alterations;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.FlushRules;
+import dev.tidemark.core.catalog.collection.OpaqueCompaction;
+import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.catalog.collection.Withdrawal;
+import dev.tidemark.core.catalog.history.HistoryRules;
 import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
@@ -124,7 +123,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
       if (!call.write().findsRows()) {
         runtime.gate().admitAgain(call.write().key());
       }
-      if (call.bytes() == 0 || call.bytes() > Sealer.SMALL_BYTES) {
+      if (call.bytes() == 0 || call.bytes() > Call.Append.MAX_BYTES) {
         uploads.begun(call.collection(), call.write());
       }
     }

@@ -1,12 +1,12 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.status.Statuses;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TailSpan;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.NameGuards;
+import dev.tidemark.core.catalog.calls.NameGuards;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.UpgradeStatus;

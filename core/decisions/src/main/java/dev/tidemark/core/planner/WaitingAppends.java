@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.ShardLines;
 import java.util.ArrayDeque;
 import java.util.Comparator;

@@ -433,6 +433,9 @@ public sealed interface Call<R> {
       List<ShardLines> lines,
       @Nullable Long indexes)
       implements Call<Saved> {
+    /** A write of up to this much JSON is small. */
+    public static final int MAX_BYTES = 128 << 10;
+
     /** Of lines that were checked for {@code spec}. */
     public static Append of(CollectionSpec spec, Write write, List<ShardLines> lines) {
       return new Append(

@@ -1,7 +1,8 @@
 package dev.tidemark.core.write;
 
-import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.calls.Fences;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;

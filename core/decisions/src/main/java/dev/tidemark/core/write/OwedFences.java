@@ -1,6 +1,7 @@
 package dev.tidemark.core.write;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;

@@ -1,6 +1,7 @@
 package dev.tidemark.core.write;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
@@ -18,9 +19,6 @@ import java.util.function.Consumer;
  * @param <R> its rows
  */
 public final class Sealer<W extends Write, R extends Write.Rows> {
-  /** A write of up to this much JSON is for the {@link TailWriter}. */
-  public static final int SMALL_BYTES = 128 << 10;
-
   private static final int MAX_TRIES = 3;
 
   /** The steps that take time. */

@@ -2,6 +2,7 @@ package dev.tidemark.core.write;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DefinitionParts;

@@ -3,6 +3,11 @@ package dev.tidemark.core.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Counters;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;

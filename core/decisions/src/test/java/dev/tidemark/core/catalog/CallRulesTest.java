@@ -3,6 +3,10 @@ package dev.tidemark.core.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.calls.Fences;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.Change;

@@ -3,6 +3,8 @@ package dev.tidemark.core.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.VersionDelta;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;

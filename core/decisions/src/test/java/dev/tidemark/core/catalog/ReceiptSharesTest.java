@@ -3,6 +3,8 @@ package dev.tidemark.core.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.calls.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;

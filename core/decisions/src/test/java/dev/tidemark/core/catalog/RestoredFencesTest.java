@@ -2,6 +2,10 @@ package dev.tidemark.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.calls.Fences;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
+import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import java.util.List;

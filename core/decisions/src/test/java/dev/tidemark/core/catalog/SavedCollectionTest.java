@@ -2,6 +2,11 @@ package dev.tidemark.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.collection.Checkpoint;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
+import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;

@@ -3,6 +3,8 @@ package dev.tidemark.core.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.catalog.collection.Sources;
+import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FeatureLevels;

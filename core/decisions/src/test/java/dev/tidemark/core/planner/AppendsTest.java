@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.ChangesSinceFork;
 import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.RecordBatch;
-import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;

@@ -3,7 +3,7 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Checkpoint;
+import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.protocol.Call;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

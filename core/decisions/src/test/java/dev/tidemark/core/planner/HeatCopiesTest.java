@@ -3,8 +3,8 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Coverage;
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.Coverage;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tidemark.core.catalog.Checkpoint;
 import dev.tidemark.core.catalog.FileUse;
-import dev.tidemark.core.catalog.Restore;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Checkpoint;
+import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;

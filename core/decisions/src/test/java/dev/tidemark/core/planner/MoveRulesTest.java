@@ -4,7 +4,7 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.core.catalog.collection.Coverage;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;

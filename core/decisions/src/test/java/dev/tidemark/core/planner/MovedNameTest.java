@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.DropAfterBackup;
 import dev.tidemark.core.catalog.Receipts;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.DropAfterBackup;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;

@@ -4,8 +4,8 @@ import static dev.tidemark.core.planner.Rig.MB;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.FileName;

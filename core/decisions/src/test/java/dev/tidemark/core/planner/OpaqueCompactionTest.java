@@ -4,7 +4,7 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;

@@ -3,8 +3,8 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Change;

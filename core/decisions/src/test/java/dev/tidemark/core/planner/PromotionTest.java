@@ -3,7 +3,7 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Step;
+import dev.tidemark.core.catalog.collection.Step;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;

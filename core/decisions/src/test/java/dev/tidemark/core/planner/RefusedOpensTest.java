@@ -3,7 +3,7 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Timing;

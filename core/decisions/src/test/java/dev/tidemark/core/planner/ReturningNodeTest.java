@@ -3,7 +3,7 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Session;

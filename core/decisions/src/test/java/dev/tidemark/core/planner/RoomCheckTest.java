@@ -4,10 +4,10 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
-import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;

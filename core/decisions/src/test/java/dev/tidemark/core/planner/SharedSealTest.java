@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.jobs.Workers;

@@ -3,7 +3,7 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Checkpoint;
+import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.Change;

@@ -3,7 +3,7 @@ package dev.tidemark.core.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;

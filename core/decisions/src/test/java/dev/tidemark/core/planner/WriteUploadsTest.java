@@ -4,7 +4,7 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.calls.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.WriteToken;

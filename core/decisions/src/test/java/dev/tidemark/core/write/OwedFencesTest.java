@@ -3,6 +3,7 @@ package dev.tidemark.core.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;

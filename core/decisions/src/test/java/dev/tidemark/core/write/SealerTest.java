@@ -3,6 +3,7 @@ package dev.tidemark.core.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -82,7 +83,7 @@ class SealerTest implements Sealer.Io<SealerTest.Batch, SealerTest.Batch> {
   private void write(String key, long revision, boolean abandoned) {
     var identity = new Call.Write(key, 0, new WriteToken(0, revision));
     sealer.seal(
-        new Batch("shop", identity, Sealer.SMALL_BYTES + 1, abandoned),
+        new Batch("shop", identity, Call.Append.MAX_BYTES + 1, abandoned),
         new Outcome<>(saved -> ended.put(key, saved.change()), why -> ended.put(key, why.code())));
   }
 

@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.core.catalog.Provenance;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ArchiveStore;

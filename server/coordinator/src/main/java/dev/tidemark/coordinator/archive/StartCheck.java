@@ -2,7 +2,7 @@ package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ArchiveStore;
 import java.io.IOException;

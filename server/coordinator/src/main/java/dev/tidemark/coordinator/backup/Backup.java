@@ -2,10 +2,10 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Receipts;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;

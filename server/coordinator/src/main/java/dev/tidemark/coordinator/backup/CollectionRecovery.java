@@ -4,7 +4,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.InheritedKeys;
 import dev.tidemark.core.catalog.RestoreLease;
-import dev.tidemark.core.catalog.SavedCollection;
+import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;

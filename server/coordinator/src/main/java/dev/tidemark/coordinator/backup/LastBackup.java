@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.NameGuards;
+import dev.tidemark.core.catalog.calls.NameGuards;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;

@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;

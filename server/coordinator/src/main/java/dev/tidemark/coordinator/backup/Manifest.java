@@ -5,7 +5,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Provenance;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.Volume;

@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;

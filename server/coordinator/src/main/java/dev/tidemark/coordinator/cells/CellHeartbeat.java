@@ -3,7 +3,7 @@ package dev.tidemark.coordinator.cells;
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Roster;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import dev.tidemark.core.catalog.Breaks;
+import dev.tidemark.core.catalog.history.Breaks;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator.group;
 
-import dev.tidemark.core.catalog.Breaks;
+import dev.tidemark.core.catalog.history.Breaks;
 
 /**
  * Whether the group owes its catalog a {@link Breaks#skip}. A majority that has restarted may all

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.model.FeatureLevels;

@@ -2,13 +2,13 @@ package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.coordinator.LogEntry;
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.RecordBatch;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;

@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.calls.CallRules;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Route;

@@ -3,10 +3,10 @@ package dev.tidemark.node.cells;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tidemark.api.Limits;
-import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.cells.CellProtocol.Greeting;

@@ -1,7 +1,7 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Json;
-import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.relay.BodyRelay;

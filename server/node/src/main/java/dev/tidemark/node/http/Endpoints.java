@@ -26,7 +26,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SynonymsRequest;
 import dev.tidemark.api.VersionListing;
 import dev.tidemark.api.WriteResponse;
-import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.calls.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.engine.Engine;

@@ -2,7 +2,7 @@ package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Headers;
-import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;

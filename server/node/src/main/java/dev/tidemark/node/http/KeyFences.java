@@ -3,8 +3,8 @@ package dev.tidemark.node.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tidemark.core.catalog.Checkpoint;
-import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.calls.Fences;
+import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;

@@ -8,7 +8,7 @@ import dev.tidemark.api.Headers;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.NodeList;
 import dev.tidemark.api.UsageList;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;

@@ -2,10 +2,10 @@ package dev.tidemark.node.load;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
-import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.keeper.EngineTrouble;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.process.EngineCall;

@@ -1,7 +1,7 @@
 package dev.tidemark.node.relay;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.write.TailWriter;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.tail.TailRows;

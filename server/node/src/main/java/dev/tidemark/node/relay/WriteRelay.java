@@ -5,7 +5,6 @@ import dev.tidemark.core.entry.Patience;
 import dev.tidemark.core.entry.PeerHealth;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
@@ -90,7 +89,7 @@ public final class WriteRelay {
 
   public CompletableFuture<Long> write(
       String collection, String key, Lines rows, WriteToken token) {
-    if (rows.body().length > Sealer.SMALL_BYTES) {
+    if (rows.body().length > Call.Append.MAX_BYTES) {
       return seal(collection, key, rows, token);
     }
     return Outcomes.orElse(
@@ -108,7 +107,7 @@ public final class WriteRelay {
 
     // A collection's small seals keep to one worker, whose share for it then bounds them.
     int turn =
-        rows.body().length <= Sealer.SMALL_BYTES
+        rows.body().length <= Call.Append.MAX_BYTES
             ? collection.hashCode()
             : rows.ahead() != null
                 ? -directory.workers().indexOf(rows.ahead().worker())

@@ -1,6 +1,6 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.protocol.Shares;
 import java.util.concurrent.CompletableFuture;
 
 /** Bounds the heap that nodes' replies take at an entry. Each stays until its round ends. */

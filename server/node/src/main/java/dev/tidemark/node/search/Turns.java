@@ -1,6 +1,6 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.concurrent.TimeUnit;

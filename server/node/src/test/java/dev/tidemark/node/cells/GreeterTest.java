@@ -2,9 +2,9 @@ package dev.tidemark.node.cells;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.DelayedTokenSource;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.WriteToken;
 import java.util.Comparator;
 import java.util.PriorityQueue;

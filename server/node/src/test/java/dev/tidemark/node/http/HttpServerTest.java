@@ -9,7 +9,7 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
-import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.calls.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.ErrorCode;

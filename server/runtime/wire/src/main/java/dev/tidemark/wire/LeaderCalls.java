@@ -1,7 +1,7 @@
 package dev.tidemark.wire;
 
-import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import io.netty.channel.EventLoop;

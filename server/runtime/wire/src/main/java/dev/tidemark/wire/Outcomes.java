@@ -1,6 +1,6 @@
 package dev.tidemark.wire;
 
-import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.concurrent.CompletableFuture;

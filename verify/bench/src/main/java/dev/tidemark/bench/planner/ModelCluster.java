@@ -1,8 +1,8 @@
 package dev.tidemark.bench.planner;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;

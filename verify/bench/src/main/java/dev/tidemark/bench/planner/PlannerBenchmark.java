@@ -1,6 +1,6 @@
 package dev.tidemark.bench.planner;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;

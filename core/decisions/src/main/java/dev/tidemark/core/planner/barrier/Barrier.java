@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.barrier;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.state.HeldObjects;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.Readers;

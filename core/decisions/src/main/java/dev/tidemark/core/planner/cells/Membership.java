@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.cells;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.NameGuards;
+import dev.tidemark.core.catalog.calls.NameGuards;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;

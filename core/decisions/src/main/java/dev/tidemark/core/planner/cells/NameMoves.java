@@ -2,7 +2,7 @@ package dev.tidemark.core.planner.cells;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
-import dev.tidemark.core.catalog.NameGuards;
+import dev.tidemark.core.catalog.calls.NameGuards;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;

@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner.cells;
 
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
-import dev.tidemark.core.catalog.NameGuards;
 import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.calls.NameGuards;
+import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;

@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.compaction;
 
 import dev.tidemark.core.catalog.ChangeRules;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.LogRoom;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;
@@ -413,7 +413,7 @@ public final class Compaction {
 
   /** The segments that a running or a waiting compaction replaces. */
   static Set<Long> taken(CollectionState state, List<Job> running) {
-    var taken = new HashSet<>(ChangeRules.taken(state).keySet());
+    var taken = new HashSet<>(state.takenByCompactions().keySet());
     for (Job job : running) {
       if (job instanceof Job.Compact compact) {
         compact.inputs().forEach(input -> taken.add(input.id()));

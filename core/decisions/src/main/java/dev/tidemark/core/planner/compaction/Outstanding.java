@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.Job;
 import java.util.ArrayList;
 import java.util.HashMap;

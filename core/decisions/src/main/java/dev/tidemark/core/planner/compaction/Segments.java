@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
-import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Index;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.compaction;
 
 import dev.tidemark.core.catalog.ChangeRules;
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.CollectionSpec;

@@ -1,12 +1,12 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.ChangesSinceFork;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.UnmarkedSeals;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.Transfer;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;

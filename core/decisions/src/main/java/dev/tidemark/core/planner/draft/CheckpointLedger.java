@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.Checkpoint;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.Checkpoint;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.model.DefinitionParts;
 import dev.tidemark.model.Piece;
 import java.util.ArrayList;

@@ -1,11 +1,10 @@
 package dev.tidemark.core.planner.draft;
 
-import dev.tidemark.core.catalog.CallCharge;
-import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.entry.Shares;
+import dev.tidemark.core.catalog.calls.CallCharge;
+import dev.tidemark.core.catalog.calls.CallRules;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.residency.Wakes;
@@ -15,8 +14,9 @@ import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Outcome;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.core.protocol.Timing;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.draft;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;

@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.draft;
 
-import dev.tidemark.core.catalog.Alterations;
-import dev.tidemark.core.catalog.ChangesSinceFork;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.Alterations;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Segment;

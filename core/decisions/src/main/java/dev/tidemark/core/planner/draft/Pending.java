@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.write.Outcome;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.model.status.CollectionStatus;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.HistoryRules;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.history.HistoryRules;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;

@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.SavedRows;
-import dev.tidemark.core.catalog.Transfer;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Transfer;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;

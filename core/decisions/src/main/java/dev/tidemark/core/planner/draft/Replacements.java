@@ -1,13 +1,13 @@
 package dev.tidemark.core.planner.draft;
 
-import dev.tidemark.core.catalog.Alterations;
 import dev.tidemark.core.catalog.ChangeRules;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.SavedRows;
-import dev.tidemark.core.catalog.Step;
-import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.catalog.Withdrawal;
+import dev.tidemark.core.catalog.collection.Alterations;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Step;
+import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.catalog.collection.Withdrawal;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -68,7 +68,7 @@ record Replacements(CollectionState collection, CollectionState draft, int level
       return seal.segments().isEmpty() && seal.alterations().isEmpty();
     }
     return change instanceof Change.Swap swap
-        && ChangeRules.taken(collection).containsKey(swap.segment());
+        && collection.takenByCompactions().containsKey(swap.segment());
   }
 
   private Optional<Change> renamed(Change change) {

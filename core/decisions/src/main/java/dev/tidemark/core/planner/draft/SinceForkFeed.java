@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.ChangesSinceFork;
-import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.LogRoom;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;

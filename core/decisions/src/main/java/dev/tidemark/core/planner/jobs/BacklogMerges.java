@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.jobs;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Segments;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.memory.WriteAdmission;

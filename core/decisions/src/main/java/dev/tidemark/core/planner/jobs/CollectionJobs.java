@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.jobs;
 
-import dev.tidemark.core.catalog.ChangesSinceFork;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.promotion.Losses;

@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner.jobs;
 
-import dev.tidemark.core.catalog.ChangesSinceFork;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.Step;
-import dev.tidemark.core.catalog.Transfer;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.Step;
+import dev.tidemark.core.catalog.collection.Transfer;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;

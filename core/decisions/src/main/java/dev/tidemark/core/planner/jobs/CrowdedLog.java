@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.jobs;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Timing;
 import java.util.ArrayDeque;

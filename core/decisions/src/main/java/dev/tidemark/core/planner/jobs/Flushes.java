@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner.jobs;
 
-import dev.tidemark.core.catalog.Checkpoint;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.FlushRules;
-import dev.tidemark.core.catalog.SavedRows;
-import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.collection.Checkpoint;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.FlushRules;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;

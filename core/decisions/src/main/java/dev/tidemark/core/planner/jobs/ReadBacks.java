@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.jobs;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.FromPeer;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.jobs;
 
-import dev.tidemark.core.catalog.ChangesSinceFork;
-import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.LogRoom;
+import dev.tidemark.core.catalog.collection.ChangesSinceFork;
+import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.jobs;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Checkpoint;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.Checkpoint;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.Job;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.memory;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.SavedRows;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.state.Backlog;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.memory;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;

@@ -2,7 +2,7 @@ package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Registration;
-import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.model.NodeInfo;
 import java.util.List;
 import java.util.Optional;

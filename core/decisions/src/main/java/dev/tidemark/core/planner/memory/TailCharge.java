@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Tail;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.TailProgress;

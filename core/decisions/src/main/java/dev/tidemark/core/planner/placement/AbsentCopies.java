@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.catalog.Coverage;
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.Coverage;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.model.CollectionSpec;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.core.catalog.collection.Coverage;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.memory.DetachedFootprint;
 import dev.tidemark.core.planner.memory.Footprint;

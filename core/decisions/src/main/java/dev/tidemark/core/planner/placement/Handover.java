@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Coverage;
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Coverage;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;

@@ -2,9 +2,9 @@ package dev.tidemark.core.planner.promotion;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Step;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Step;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Reservations;

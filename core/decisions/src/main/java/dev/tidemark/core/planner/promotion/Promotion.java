@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner.promotion;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Coverage;
-import dev.tidemark.core.catalog.Step;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Coverage;
+import dev.tidemark.core.catalog.collection.Step;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.promotion;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Timing;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.promotion;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Tail;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Copy;

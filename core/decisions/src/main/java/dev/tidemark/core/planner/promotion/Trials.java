@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.promotion;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.residency;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Shortage;

@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.residency;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Coverage;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Coverage;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Need;
@@ -15,8 +15,8 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.protocol.Timing;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftName;

@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner.runtime;
 
-import dev.tidemark.core.catalog.Alterations;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.OpaqueCompaction;
-import dev.tidemark.core.catalog.Withdrawal;
+import dev.tidemark.core.catalog.collection.Alterations;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.OpaqueCompaction;
+import dev.tidemark.core.catalog.collection.Withdrawal;
 import dev.tidemark.core.planner.barrier.Barrier;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.compaction.Compaction;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.runtime;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.jobs.Flushes;
 import dev.tidemark.core.planner.state.PlannerState;
 import java.util.ArrayDeque;

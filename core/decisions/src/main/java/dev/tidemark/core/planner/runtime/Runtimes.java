@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.runtime;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;

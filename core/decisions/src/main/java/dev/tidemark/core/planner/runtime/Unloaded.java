@@ -1,11 +1,11 @@
 package dev.tidemark.core.planner.runtime;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Counters;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.Unseen;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Counters;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.Unseen;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.jobs.CollectionJobs;
 import dev.tidemark.core.planner.memory.ReplicaAdmission;

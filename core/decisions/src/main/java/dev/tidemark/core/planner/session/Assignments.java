@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.session;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.HeldObjects;
 import dev.tidemark.core.planner.state.ReplicaState;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.session;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaState;

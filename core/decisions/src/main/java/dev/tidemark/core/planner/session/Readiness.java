@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.session;
 
-import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.core.catalog.collection.Coverage;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.NodeState;

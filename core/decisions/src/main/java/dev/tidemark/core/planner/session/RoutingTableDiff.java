@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.session;
 
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;

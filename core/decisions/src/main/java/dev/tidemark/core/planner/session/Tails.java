@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.session;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.promotion.TailPromotion;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.state;
 
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;

@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.state;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Placement;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Placement;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftName;

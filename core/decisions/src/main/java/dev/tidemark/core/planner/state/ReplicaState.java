@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.state;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;

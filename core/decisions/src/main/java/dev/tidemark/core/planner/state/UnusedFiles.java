@@ -2,8 +2,8 @@ package dev.tidemark.core.planner.state;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;

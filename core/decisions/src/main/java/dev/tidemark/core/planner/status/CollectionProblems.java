@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.core.catalog.collection.Coverage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Sources;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Sources;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.Coverage;
-import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.collection.Coverage;
+import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.placement.Crowding;

@@ -1,14 +1,14 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.AdviserQueue;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.NamePage;
+import dev.tidemark.core.protocol.Outcome;
 import dev.tidemark.core.protocol.Timing;
-import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;

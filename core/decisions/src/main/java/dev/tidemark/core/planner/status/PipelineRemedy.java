@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Step;
-import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.catalog.Withdrawal;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Step;
+import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.catalog.collection.Withdrawal;
 import dev.tidemark.model.StoredObject;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.Placement;
-import dev.tidemark.core.catalog.Tail;
+import dev.tidemark.core.catalog.collection.Placement;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;

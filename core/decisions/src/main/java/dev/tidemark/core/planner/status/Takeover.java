@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.collection.Draft;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.jobs.CollectionJobs;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.jobs.Setbacks;

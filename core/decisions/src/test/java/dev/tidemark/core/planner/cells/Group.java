@@ -2,7 +2,6 @@ package dev.tidemark.core.planner.cells;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
@@ -10,7 +9,8 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.state.PlannerSettings;

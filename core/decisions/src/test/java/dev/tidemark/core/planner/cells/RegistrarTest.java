@@ -9,7 +9,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Provenance;
-import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.CellReport;

@@ -1,0 +1,2 @@
+/** Whether a call is new, a repeat or too late. */
+package dev.tidemark.core.catalog.calls;

@@ -1,0 +1,105 @@
+package dev.tidemark.core.catalog.collection;
+
+import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailEntries;
+import dev.tidemark.model.TailEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A collection's small writes that are in no segment of current.
+ *
+ * @param length the number of the last entry that was put in service, flushed since or not
+ * @param version the number that was given out with that length, or with a base beneath it
+ * @param measured the last report of each set of shards that a node has built, newest first
+ */
+public record Tail(List<TailEntry> entries, long length, long version, List<Measure> measured) {
+  public static final Tail EMPTY = new Tail(List.of(), 0, 0, List.of());
+
+  /**
+   * What a node took for the lines of just these shards.
+   *
+   * @param through the last entry that it has built
+   * @param ratio its bytes over their {@link TailEntry#charge}
+   */
+  public record Measure(ShardSet shards, long through, double ratio) {}
+
+  /**
+   * The most heap of one. A new copy is sent the whole tail, and a checkpoint has it as one object.
+   */
+  public static final long MAX_BYTES = 48 << 20;
+
+  /** The most lines that one job takes from a tail. */
+  public static final long JOB_BYTES = 4 << 20;
+
+  public Tail {
+    entries = TailEntries.of(entries);
+  }
+
+  /** Its {@link #entries}, with their sums. */
+  public TailEntries all() {
+    return (TailEntries) entries;
+  }
+
+  public List<TailEntry> served() {
+    return all().between(0, length);
+  }
+
+  public List<TailEntry> unserved() {
+    return all().after(length);
+  }
+
+  /** Whether an entry that came before this change is not in service. */
+  public boolean waitsBefore(long change) {
+    return all().lastThrough(change) > length;
+  }
+
+  /** {@code previous} is the number of the write before it, as an entry or as a seal. */
+  public Tail append(
+      long change, long previous, long age, long patchCharge, List<ShardLines> lines) {
+    long stretch = all().has(previous) ? entries.getLast().stretch() : previous;
+    return with(all().with(new TailEntry(change, age, stretch, patchCharge, lines)));
+  }
+
+  public Tail promoted(long newLength, long newVersion) {
+    return new Tail(entries, newLength, newVersion, measured);
+  }
+
+  public Tail with(Measure newest) {
+    Stream<Measure> others = measured.stream().filter(old -> !old.shards().equals(newest.shards()));
+    return new Tail(entries, length, version, Stream.concat(Stream.of(newest), others).toList());
+  }
+
+  public Tail trimmed(long flushed) {
+    if (all().lastThrough(flushed) == 0) {
+      return this;
+    }
+    List<Measure> left = measured.stream().filter(each -> each.through() > flushed).toList();
+    return new Tail(all().after(flushed), length, version, left);
+  }
+
+  public Tail withoutUnserved() {
+    return with(served());
+  }
+
+  /**
+   * Without a run whose place a seal has taken. That seal ends the stretch of the entries before
+   * it.
+   */
+  public Tail without(long first, long last) {
+    long parted = all().between(last - 1, last).getFirst().stretch();
+    var rest = new ArrayList<>(all().between(0, first - 1));
+    for (TailEntry later : all().after(last)) {
+      long stretch = later.stretch() == parted ? last : later.stretch();
+      rest.add(
+          new TailEntry(later.change(), later.age(), stretch, later.patchCharge(), later.lines()));
+    }
+    return with(rest);
+  }
+
+  private Tail with(List<TailEntry> others) {
+    return new Tail(others, length, version, measured);
+  }
+}

@@ -1,0 +1,2 @@
+/** All that is durable about one collection, as immutable values. */
+package dev.tidemark.core.catalog.collection;
