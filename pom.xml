@@ -10,7 +10,12 @@
   <modules>
     <module>verify/known</module>
     <module>core/model</module>
-    <module>core/decisions</module>
+    <module>core/protocol</module>
+    <module>core/catalog</module>
+    <module>core/planner</module>
+    <module>core/entry</module>
+    <module>core/keeper</module>
+    <module>core/write</module>
     <module>clients/api</module>
     <module>clients/java</module>
     <module>server/runtime/store</module>
@@ -45,7 +50,32 @@
       </dependency>
       <dependency>
         <groupId>dev.tidemark</groupId>
-        <artifactId>tidemark-core</artifactId>
+        <artifactId>tidemark-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-catalog</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-planner</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-entry</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-keeper</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-write</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

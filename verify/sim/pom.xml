@@ -13,7 +13,15 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-core</artifactId>
+      <artifactId>tidemark-planner</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-keeper</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-write</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-core</artifactId>
+      <artifactId>tidemark-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -29,7 +29,13 @@ final class NextRelease {
   static final String READ = "The next release has read its new ";
 
   private static final List<String> MODULES =
-      List.of("core/model", "core/decisions", "engine", "server/runtime/wire");
+      List.of(
+          "core/model",
+          "core/protocol",
+          "core/catalog",
+          "core/planner",
+          "engine",
+          "server/runtime/wire");
   private static final String NEXT = "dev.tidemark.model.FeatureLevels.";
 
   private final Map<String, String> sources = new LinkedHashMap<>();

@@ -16,8 +16,6 @@ import javax.tools.ToolProvider;
 
 /** Tidemark with one source file of the core changed, in a class loader of its own. */
 final class Mutant extends ClassLoader {
-  private static final Path CORE = Path.of("../../core/decisions/src/main/java/dev/tidemark/core");
-
   private final Path classes;
 
   /**
@@ -26,7 +24,7 @@ final class Mutant extends ClassLoader {
   Mutant(Path folder, String file, String... edits) throws IOException {
     super(Mutant.class.getClassLoader());
     classes = folder;
-    String text = Files.readString(CORE.resolve(file));
+    String text = Files.readString(sourceOf(file));
     for (int i = 0; i < edits.length; i += 2) {
       String code = edits[i];
       String pattern =
@@ -39,6 +37,16 @@ final class Mutant extends ClassLoader {
     Files.writeString(source, text);
     String[] arguments = {"-proc:none", "-d", folder.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+  }
+
+  private static Path sourceOf(String file) throws IOException {
+    try (Stream<Path> modules = Files.list(Path.of("../../core"))) {
+      return modules
+          .map(module -> module.resolve("src/main/java/dev/tidemark/core").resolve(file))
+          .filter(Files::exists)
+          .findFirst()
+          .orElseThrow(() -> new AssertionError(file + " has moved, so update its mutants"));
+    }
   }
 
   /** Runs a trial against the changed code. */

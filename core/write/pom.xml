@@ -7,17 +7,13 @@
     <version>0.7.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>tidemark-core</artifactId>
-  <description>The deterministic state machines: catalog, planner, view keeper and entry.</description>
+  <artifactId>tidemark-write</artifactId>
+  <description>One write, from the node or worker that takes it to its reply.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-model</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-known</artifactId>
+      <artifactId>tidemark-catalog</artifactId>
     </dependency>
   </dependencies>
 </project>
