@@ -210,8 +210,9 @@ paths:
         true`, which makes the row. If any line is bad, nothing is saved.
 
         An upsert makes a missing row whatever its `_if`. A patch that would grow its row past 1 MiB
-        of compact JSON is ignored. An `_if` has the limits of a search's filters. A revision is a
-        whole number from 0 up, and an ignored line records none. A row keeps its revision for as
+        of compact JSON is ignored. An `_if` has the limits of a search's filters, and needs a
+        condition as a delete by filter does. A revision is a whole number from 0 up and never `null`,
+        and an ignored line records none. A row keeps its revision for as
         long as it exists, and after a delete for at least a day of the cluster's running (1,440
         times `--epoch-ms`).
       security: [{token: [write]}, {token: [admin]}]
@@ -247,6 +248,8 @@ paths:
         effect. It waits up to 30 s for earlier writes to be served. If a publish, rollback or drop
         overtakes it, it deletes nothing and answers `backlog`. If over 200,000 rows match, or their
         ids with the filter's JSON for each take over 32 MiB, it deletes nothing and answers 413.
+        It answers 400 for a `null` condition, an empty `all` or `any`, and a filter that every row
+        passes because of the `not` of an empty list or range.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/source'

@@ -1,5 +1,6 @@
 package dev.tidemark.api;
 
+import dev.tidemark.model.CollectionSpec;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 
@@ -9,10 +10,13 @@ import tools.jackson.core.JsonParser;
 public record DeleteRequest(List<Filter> filter) {
   public DeleteRequest {
     filter = Checks.list("filter", Checks.required("filter", filter), Limits.MAX_FILTERS);
-    if (filter.isEmpty()) {
-      throw Checks.bad("filter needs at least one condition");
-    }
     Filter.checkSize(filter);
+    WriteFilters.requireParts(filter);
+  }
+
+  /** Refuses a filter that does not suit the fields, or that no row could fail. */
+  public void check(CollectionSpec spec) {
+    WriteFilters.requireCondition(filter, spec);
   }
 
   /** It refuses a {@linkplain NoNullConditions null condition}. */

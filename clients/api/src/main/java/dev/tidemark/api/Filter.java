@@ -131,7 +131,7 @@ public record Filter(
         in == null ? Stream.empty() : in.stream());
   }
 
-  private List<Filter> parts() {
+  List<Filter> parts() {
     return any != null ? any : all != null ? all : not != null ? List.of(not) : List.of();
   }
 

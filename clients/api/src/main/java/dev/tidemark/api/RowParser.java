@@ -157,17 +157,21 @@ public final class RowParser {
   public Row parseLine(byte[] bytes, int offset, int length) {
     if (length > Limits.MAX_ROW_BYTES) {
       throw new TidemarkException(
-          ErrorCode.TOO_LARGE, "a row takes at most " + Limits.MAX_ROW_BYTES + " bytes");
+          ErrorCode.TOO_LARGE, "a line takes at most " + Limits.MAX_ROW_BYTES + " bytes");
     }
     Row row = line(RowJson.TOKENS, bytes, offset, length);
     check(row.edit().condition());
     return row;
   }
 
-  /** Refuses a new condition that is past the limits, or does not suit the fields. */
+  /** Refuses a new condition that is past the limits, does not suit the fields or says nothing. */
   public void check(List<Filter> condition) {
     Filter.checkSize(condition);
-    condition.forEach(filter -> filter.check(spec));
+    if (isForNewLines && !condition.isEmpty()) {
+      WriteFilters.requireCondition(condition, spec);
+    } else {
+      condition.forEach(filter -> filter.check(spec));
+    }
   }
 
   public CollectionSpec spec() {
@@ -250,6 +254,10 @@ public final class RowParser {
         values.add(place, nextValue(in, fields.get(place)));
       } else {
         JsonToken token = in.nextToken();
+        if (isForNewLines && token == JsonToken.VALUE_NULL && name.equals(REVISION)) {
+          throw Checks.bad(
+              "\"_revision\" is null. Leave it out if the line is to apply whatever the row's revision");
+        }
         keys[place - fields.size()] = name.equals(IF) ? conditionAt(in) : value(in, token);
       }
     }

@@ -12,6 +12,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
@@ -109,7 +110,8 @@ final class FilteredDeletes {
    * is saved with its filter alone, and a worker finds the matches ({@code TightDraftTest}).
    */
   private Call.Matched match(String collection, DeleteRequest delete, ByteArrayOutputStream lines) {
-    long history = service.call(new Call.Describe(collection)).join().spec().history();
+    CollectionSpec spec = service.call(new Call.Describe(collection)).join().spec();
+    delete.check(spec);
     CollectionStatus status = service.call(new Call.Status(collection)).join();
     Wait blocked = status.blocked();
     if (DraftName.isDraft(collection) && blocked != null && blocked.cause() == Wait.Cause.MEMORY) {
@@ -117,7 +119,7 @@ final class FilteredDeletes {
       return Call.Matched.nowhere(status.id());
     }
     findLines(collection, status.saved(), delete, lines);
-    return new Call.Matched(status.id(), status.saved(), history);
+    return new Call.Matched(status.id(), status.saved(), spec.history());
   }
 
   private void findLines(
