@@ -9,6 +9,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
@@ -25,18 +26,26 @@ class LateWritesTest {
 
   /** The socket stands for a proxy that holds a request up, and keeps the connection open. */
   @Test
-  @KnownBug(id = "CALL-9", fails = "the newer write", race = true, limit = "api.md#late-calls")
-  void aLateWriteWithoutATokenDoesNotOverwriteANewerOne() throws IOException {
+  @KnownBug(id = "CALL-9", fails = "the newer write", limit = "api.md#late-calls")
+  void aLateWriteWithoutATokenDoesNotOverwriteANewerOne() {
     String path = create("late-plain");
-    try (var proxy = new Socket(http.node().getHost(), http.node().getPort())) {
-      String head =
-          "POST %s/rows HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
-              .formatted(path, OLD.length());
-      proxy.getOutputStream().write(head.getBytes(UTF_8));
-      Eventually.holds(() -> http.post(path + "/rows", "{\"id\": \"a\", \"n\": 2}").ok());
-      proxy.getOutputStream().write(OLD.getBytes(UTF_8));
-      assertThat(proxy.getInputStream().readNBytes(12)).asString().startsWith("HTTP/1.1");
-    }
+    Eventually.holds(
+        () -> {
+          try (var proxy = new Socket(http.node().getHost(), http.node().getPort())) {
+            String head =
+                "POST %s/rows HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+                    .formatted(path, OLD.length());
+            proxy.getOutputStream().write(head.getBytes(UTF_8));
+            http.post(path + "/rows", "{\"id\": \"a\", \"n\": 2}").ok();
+            proxy.getOutputStream().write(OLD.getBytes(UTF_8));
+            // A retryable refusal would hide the bug, so the scene is then played again.
+            assertThat(proxy.getInputStream().readNBytes(12))
+                .asString()
+                .isIn("HTTP/1.1 200", "HTTP/1.1 409");
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
 
     assertThat(n(path)).as("the newer write").isEqualTo(2);
   }
