@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CallBytes;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Shares;
@@ -28,7 +29,8 @@ import java.util.function.LongSupplier;
 
 /**
  * What waits for the planner's thread. Calls and messages are bounded apart, so that a flood of
- * calls cannot crowd out the nodes' reports, and each collection has a share of the calls' room.
+ * calls cannot crowd out the nodes' reports, and each collection has a share of the calls' room,
+ * which is counted both in places and in bytes.
  *
  * <p>Seals wait in a line of their own and get only what room a burst has left. A planner that is
  * behind thus finishes the seals it has taken before it takes more, and keeps its throughput.
@@ -49,8 +51,11 @@ final class Inbox implements PeerServer.Events {
   /** About how many reports one seal brings. A short append brings one. */
   static final int REPORTS_PER_SEAL = 8;
 
-  /** A longer append weighs more, up to as much as a seal, which bounds the line's bytes. */
+  /** A longer append weighs more, up to as much as a seal. */
   private static final int APPEND_BYTES_PER_PLACE = 4 << 10;
+
+  /** The calls in either line may carry one part in so many of the heap. */
+  static final int HEAP_SHARE = 16;
 
   sealed interface Event {}
 
@@ -72,11 +77,32 @@ final class Inbox implements PeerServer.Events {
   /** Only wakes the thread, which then looks at the log for itself. */
   record Wake() implements Event {}
 
+  /** What the calls in one line may take. */
+  private record Room(Shares places, Shares bytes) {
+    boolean tryTake(Call<?> call) {
+      String collection = Call.collectionOf(call);
+      if (!places.tryTake(collection, weightOf(call))) {
+        return false;
+      }
+      long payload = CallBytes.payloadOf(call);
+      boolean fits = payload == 0 || bytes.tryTakeOrFirst(collection, payload);
+      if (!fits) {
+        places.release(collection, weightOf(call));
+      }
+      return fits;
+    }
+
+    void release(Call<?> call) {
+      String collection = Call.collectionOf(call);
+      places.release(collection, weightOf(call));
+      bytes.release(collection, CallBytes.payloadOf(call));
+    }
+  }
+
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
   private final BlockingQueue<Called<?>> seals = new LinkedBlockingQueue<>();
-  private final Shares sealPlaces = new Shares((long) MAX_SEALS * REPORTS_PER_SEAL);
-
-  private final Shares callPlaces = new Shares(MAX_CALLS);
+  private final Room sealRoom;
+  private final Room callRoom;
   private final Semaphore messages = new Semaphore(MAX_MESSAGES);
   private final AtomicInteger sealWeight = new AtomicInteger();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -87,10 +113,13 @@ final class Inbox implements PeerServer.Events {
   private final LongReports longReports;
 
   Inbox() {
-    this(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    this(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), Runtime.getRuntime().maxMemory());
   }
 
-  Inbox(LongSupplier clockMs) {
+  Inbox(LongSupplier clockMs, long heapBytes) {
+    long lineBytes = heapBytes / HEAP_SHARE;
+    sealRoom = new Room(new Shares((long) MAX_SEALS * REPORTS_PER_SEAL), new Shares(lineBytes));
+    callRoom = new Room(new Shares(MAX_CALLS), new Shares(lineBytes));
     longReports = new LongReports(clockMs);
   }
 
@@ -136,7 +165,7 @@ final class Inbox implements PeerServer.Events {
   public <R> CompletableFuture<R> call(Call<R> call) {
     var called = new Called<>(call, new CompletableFuture<R>());
 
-    if (!placesFor(call).tryTake(Call.collectionOf(call), weightOf(call))) {
+    if (!roomFor(call).tryTake(call)) {
       return overloaded();
     }
     if (isSeal(call)) {
@@ -166,8 +195,8 @@ final class Inbox implements PeerServer.Events {
     return Math.min(1 + bytes / APPEND_BYTES_PER_PLACE, REPORTS_PER_SEAL);
   }
 
-  private Shares placesFor(Call<?> call) {
-    return isSeal(call) ? sealPlaces : callPlaces;
+  private Room roomFor(Call<?> call) {
+    return isSeal(call) ? sealRoom : callRoom;
   }
 
   private static <R> CompletableFuture<R> overloaded() {
@@ -227,9 +256,7 @@ final class Inbox implements PeerServer.Events {
 
   private Event release(Event event) {
     switch (event) {
-      case Called<?> called ->
-          placesFor(called.call())
-              .release(Call.collectionOf(called.call()), weightOf(called.call()));
+      case Called<?> called -> roomFor(called.call()).release(called.call());
       case Received received -> messages.release(placesOf(received.message()));
       case Linked(String peer, boolean _) -> {
         return new Linked(peer, Objects.requireNonNull(links.remove(peer)));

@@ -8,20 +8,27 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ShardLines;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class InboxTest {
   private static final Call.Submit SEAL =
       new Call.Submit("shop", 1, List.of(), new Change.Seal(List.of()), false);
 
+  private static final long HEAP_BYTES = 256 << 20;
+
   private long nowMs;
-  private final Inbox inbox = new Inbox(() -> nowMs);
+  private final Inbox inbox = new Inbox(() -> nowMs, HEAP_BYTES);
 
   @Test
   void aSealWaitsUntilThePlannerHasCaughtUpWithItsReports() throws InterruptedException {
@@ -85,6 +92,39 @@ class InboxTest {
     }
     assertThat(inbox.call(append)).isCompletedExceptionally();
     assertThat(inbox.takeBurst(0)).hasSizeGreaterThan(1_000);
+  }
+
+  static List<Function<String, Call<?>>> longCalls() {
+    var lines = List.of(new ShardLines(0, new byte[100_000], 1, 0, 0, 0));
+    var logged = new StoredObject("1/1-a", 0, 100_000, 0, new byte[100_000]);
+    var seal = new Change.Seal(List.of(new Content(ShardSet.of(0), 1, 0, logged, List.of())));
+    List<List<String>> groups = Collections.nCopies(500, List.of("a".repeat(50), "b".repeat(50)));
+    return List.of(
+        name ->
+            Call.Append.of(
+                new CollectionSpec(name, 1, 1, 1, List.of(), Map.of()),
+                new Call.Write("key", 0, null),
+                lines),
+        name -> new Call.Submit(name, 1, List.of(), seal, false),
+        name -> new Call.SetSynonyms(name, groups));
+  }
+
+  @ParameterizedTest
+  @MethodSource("longCalls")
+  void longCallsStayWithinAShareOfTheHeapAndGiveItAllBack(Function<String, Call<?>> call)
+      throws InterruptedException {
+    long lineBytes = HEAP_BYTES / Inbox.HEAP_SHARE;
+    for (int round = 0; round < 2; round++) {
+      long taken = 0;
+      for (int i = 0; i < 2_000; i++) {
+        taken += inbox.call(call.apply("shop" + i % 50)).isDone() ? 0 : 100_000;
+      }
+      assertThat(taken).isBetween(lineBytes / 3, lineBytes);
+      assertThat(inbox.call(new Call.Status("shop0"))).isNotDone();
+      while (inbox.size() > 0) {
+        inbox.takeBurst(0);
+      }
+    }
   }
 
   @Test

@@ -113,7 +113,11 @@ final class Calls {
     }
     if (runtimes
         .find(Call.collectionOf(call))
-        .filter(it -> drafts.heldWrites().holdsBack(it, call, () -> handle(call, responder)))
+        .filter(
+            it ->
+                drafts
+                    .heldWrites()
+                    .holdsBack(it, call, () -> handle(call, responder), responder::refuse))
         .isPresent()) {
       return;
     }

@@ -51,7 +51,7 @@ public final class Drafts {
   private final SinceForkFeed feed;
   private final Publishes publishes;
   private final Rollbacks rollbacks;
-  private final HeldWrites heldWrites = new HeldWrites(this::publishHolds);
+  private final HeldWrites heldWrites;
   private final List<Pending> pending = new ArrayList<>();
   private final Wakes wakes;
   private final Consumer<CollectionRuntime> drop;
@@ -71,6 +71,7 @@ public final class Drafts {
     this.runtimes = runtimes;
     this.statuses = statuses;
     this.drop = drop;
+    this.heldWrites = new HeldWrites(this::publishHolds, planner.settings().waitingBytes());
     this.checkpoints = new Checkpoints(planner, runtimes);
     this.carryOver = new CarryOver(planner, runtimes);
     this.feed = new SinceForkFeed(planner, runtimes, carryOver);

@@ -3,6 +3,8 @@ package dev.tidemark.core.planner.draft;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CallBytes;
+import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -21,18 +24,53 @@ import java.util.function.Predicate;
  * it back would lose the write. See {@code SwitchesTest}.
  */
 public final class HeldWrites {
+  /** One collection's writes, oldest first. */
+  private static final class Line {
+    final List<Runnable> resumes = new ArrayList<>();
+    long bytes;
+  }
+
   private final Predicate<String> publishHolds;
-  private final Map<CollectionRuntime, List<Runnable>> held = new LinkedHashMap<>();
+  private final Shares room;
+  private final Map<CollectionRuntime, Line> held = new LinkedHashMap<>();
 
   /**
    * @param publishHolds says whether a publish of the collection of that name wants its writes held
+   * @param maxBytes the heap that all the writes may take
    */
-  HeldWrites(Predicate<String> publishHolds) {
+  HeldWrites(Predicate<String> publishHolds, long maxBytes) {
     this.publishHolds = publishHolds;
+    this.room = new Shares(maxBytes);
   }
 
-  /** Whether a write must wait. If so, {@code resume} is run once it need not. */
-  public boolean holdsBack(CollectionRuntime collection, Call<?> call, Runnable resume) {
+  /**
+   * Whether a write cannot go on now. If so, {@code resume} is run once it can. Or it is refused at
+   * once, if its collection's writes have their share of the heap ({@code HeldWritesTest}).
+   */
+  public boolean holdsBack(
+      CollectionRuntime collection,
+      Call<?> call,
+      Runnable resume,
+      Consumer<TidemarkException> refuse) {
+    if (!mustWait(collection, call)) {
+      return false;
+    }
+    long bytes = CallBytes.of(call);
+    if (room.tryTakeOrFirst(collection.name(), bytes)) {
+      Line line = held.computeIfAbsent(collection, _ -> new Line());
+      line.resumes.add(resume);
+      line.bytes += bytes;
+    } else {
+      refuse.accept(
+          new TidemarkException(
+              ErrorCode.OVERLOADED,
+              "too many writes are waiting for a publish, rollback or drop of "
+                  + collection.name()));
+    }
+    return true;
+  }
+
+  private boolean mustWait(CollectionRuntime collection, Call<?> call) {
     long edition = collection.state().newestSpec().edition();
     boolean writes =
         switch (call) {
@@ -42,9 +80,7 @@ public final class HeldWrites {
                   && (submit.change() instanceof Change.Seal || delaysPublish(collection, submit));
           default -> false;
         };
-    return writes
-        && holds(collection)
-        && held.computeIfAbsent(collection, _ -> new ArrayList<>()).add(resume);
+    return writes && holds(collection);
   }
 
   /** A copy that follows must load its collection's compactions and swaps too. */
@@ -68,7 +104,9 @@ public final class HeldWrites {
     for (CollectionRuntime collection :
         held.isEmpty() ? List.<CollectionRuntime>of() : List.copyOf(held.keySet())) {
       if (collection.replicas().isDropped() || !holds(collection)) {
-        Objects.requireNonNull(held.remove(collection)).forEach(Runnable::run);
+        Line line = Objects.requireNonNull(held.remove(collection));
+        room.release(collection.name(), line.bytes);
+        line.resumes.forEach(Runnable::run);
       }
     }
   }

@@ -47,6 +47,11 @@ public record PlannerSettings(
     return checkpointBytes / checkpointsIn(10 << 10);
   }
 
+  /** How much of a coordinator's heap the writes that wait for a switch or a drop may take. */
+  public long waitingBytes() {
+    return checkpointBytes / 2;
+  }
+
   /** How much of a coordinator's heap all tails may take. */
   public long tailBytes() {
     return Math.min(checkpointBytes / 2, MAX_TAIL_BYTES);
