@@ -76,8 +76,8 @@ public interface Engine {
     return ByteBuffer.wrap(writeRows(spec, rows));
   }
 
-  /** The same engine for a cluster of this feature level, which may let it write newer formats. */
-  default Engine atLevel(int level) {
+  /** The same engine for compactions, which may choose a format that suits merged rows. */
+  default Engine forRewrites() {
     return this;
   }
 

@@ -39,16 +39,11 @@ public final class Query {
   private final ShardSet shards;
   private final Loosening loosening;
   private final boolean listsIds;
-  private final boolean sendsWholeGroups;
 
   private Query(
-      CollectionSpec spec,
-      SearchRequest request,
-      @Nullable Loosening later,
-      boolean listsIds,
-      boolean sendsWholeGroups) {
+      CollectionSpec spec, SearchRequest request, @Nullable Loosening later, boolean listsIds) {
     this.listsIds = listsIds;
-    this.sendsWholeGroups = sendsWholeGroups;
+
     this.spec = spec;
     this.request = request;
     words = words(request.query() != null ? request.query() : request.text());
@@ -98,29 +93,22 @@ public final class Query {
    * @throws TidemarkException a {@code bad_request} that names the key and field at fault
    */
   public static Query compile(CollectionSpec spec, SearchRequest request) {
-    return new Query(spec, request.check(spec), null, false, false);
+    return new Query(spec, request.check(spec), null, false);
   }
 
   /** The same search in a later round. */
   public Query loosened(Loosening next) {
-    return new Query(spec, request, next, listsIds, sendsWholeGroups);
+    return new Query(spec, request, next, listsIds);
   }
 
   /** The same search by filter as an {@link IdListing}. */
   public Query listingIds() {
-    return new Query(spec, request, loosening, true, sendsWholeGroups);
-  }
-
-  /**
-   * The same for an entry of feature level 1, which cannot compare a group's value with its key.
-   */
-  public Query sendingWholeGroups() {
-    return new Query(spec, request, loosening, listsIds, true);
+    return new Query(spec, request, loosening, true);
   }
 
   /** What a hit carries for its value of {@code group_by}. */
   public byte[] groupOf(byte[] value) {
-    return sendsWholeGroups ? value : Groups.keyOf(value);
+    return Groups.keyOf(value);
   }
 
   public boolean listsIds() {
@@ -224,7 +212,7 @@ public final class Query {
   }
 
   private Query derived(SearchRequest.Builder other) {
-    return new Query(spec, other.build(), null, false, sendsWholeGroups);
+    return new Query(spec, other.build(), null, false);
   }
 
   private VectorQuery vector() {

@@ -113,20 +113,6 @@ class LongSortValuesTest extends ShelfTest {
   }
 
   @Test
-  void anEntryOfTheFirstLevelGetsWholeGroupsAndALaterOneMergesBothForms() {
-    seal(ROWS, 2 * ROWS, n -> LONG + "%04d".formatted(n - ROWS));
-    Query query = Query.compile(shelf.spec(), groupsByRev().offset(ROWS - 1).build());
-    Query forOlder = query.sendingWholeGroups().loosened(Loosening.NONE);
-
-    Partial whole = slice.search(forOlder, ShardSet.all(2), Shelf.noDeadline());
-    Partial keys = slice.search(query, query.shards().minus(whole.shards()), Shelf.noDeadline());
-    assertThat(whole.levels().getFirst().hits())
-        .isNotEmpty()
-        .allMatch(hit -> hit.group().length == Limits.MAX_KEYWORD_BYTES);
-    assertThat(query.merge(1, 1, List.of(whole, keys)).hits()).map(Hit::id).containsExactly("1199");
-  }
-
-  @Test
   @KnownBug(id = "FIND-19", fails = "sort values")
   void aGroupedPageWithNineMegabytesOfSortValuesIsAnswered() {
     SearchRequest request = byFourKeys().groupBy("brand").offset(550).limit(1).build();

@@ -7,7 +7,6 @@ import dev.tidemark.engine.flat.TightRows;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.io.IOException;
@@ -241,7 +240,7 @@ class RewriteSizeTest extends EditingTest {
   }
 
   private void finalizeUpgrade() {
-    shelf.engine = shelf.engine.atLevel(FeatureLevels.SECOND);
+    shelf.engine = shelf.engine.forRewrites();
   }
 
   @Test

@@ -6,7 +6,7 @@ package dev.tidemark.model;
  * journal/feature-levels.md says how to gate a change.
  */
 public record FeatureLevels(int lowest, int highest) {
-  /** All that commit 367849ef does, and the level of whatever was stored before it. */
+  /** The level of whatever was stored before 0.6.0 was finalized, and of an empty catalog. */
   public static final int FIRST = 1;
 
   /** What release 0.6.0 adds to that. */
@@ -16,7 +16,7 @@ public record FeatureLevels(int lowest, int highest) {
   public static final int THIRD = 3;
 
   /** Of this release. One that adds a level also supports the highest of the release before. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, THIRD);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(SECOND, THIRD);
 
   public boolean contains(int level) {
     return lowest <= level && level <= highest;

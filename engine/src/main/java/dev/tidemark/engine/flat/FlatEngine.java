@@ -19,7 +19,6 @@ import dev.tidemark.engine.Slice;
 import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.LayerPieces;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class FlatEngine implements Engine {
   private final SearchCache cache;
 
-  /** Whether all nodes read {@link RowsHeader#FORMAT_7}. */
+  /** Whether it may write {@link RowsHeader#FORMAT_7}. */
   private final boolean listsMarks;
 
   public FlatEngine() {
@@ -57,8 +56,8 @@ public final class FlatEngine implements Engine {
   }
 
   @Override
-  public Engine atLevel(int level) {
-    return new FlatEngine(cache, level >= FeatureLevels.SECOND);
+  public Engine forRewrites() {
+    return new FlatEngine(cache, true);
   }
 
   @Override

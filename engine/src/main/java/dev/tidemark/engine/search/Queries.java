@@ -70,13 +70,6 @@ public record Queries(CollectionSpec spec, List<Query> each) {
     return new Queries(spec, each.stream().map(Query::listingIds).toList());
   }
 
-  /** The same, each {@linkplain Query#sendingWholeGroups sending whole groups}. */
-  public Queries sendingWholeGroups() {
-    return any(request -> request.groupBy() != null)
-        ? new Queries(spec, each.stream().map(Query::sendingWholeGroups).toList())
-        : this;
-  }
-
   public boolean mayLoosen() {
     return any(request -> request.query() != null);
   }

@@ -107,6 +107,7 @@ class FirstLevelTest {
   }
 
   private void admitANodeDuringTheLook() {
+    commit(new CatalogRecord.LevelRaised(LOWEST)); // As its first planner does.
     ofStore = new CompletableFuture<>();
     assertThat(level.beforeOwnProcess(false)).isFalse();
     patience.complete(true);

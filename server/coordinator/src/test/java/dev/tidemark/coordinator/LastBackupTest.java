@@ -19,7 +19,6 @@ class LastBackupTest {
   void nothingIsDroppedUntilTheKeysFromBeforeTheUpgradeHaveExpired() {
     catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
     catalog.replay(new CatalogRecord.Called(7, List.of(), 0, 0));
-    assertRefused();
 
     NameGuards.beforeLevel(catalog, FeatureLevels.SECOND).forEach(catalog::replay);
     catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
@@ -41,6 +40,6 @@ class LastBackupTest {
 
   private void assertRefused() {
     assertThatThrownBy(this::takeAndDrop)
-        .hasMessageContainingAll("nothing was dropped", "upgrade finalize");
+        .hasMessageContainingAll("nothing was dropped", "after the upgrade");
   }
 }

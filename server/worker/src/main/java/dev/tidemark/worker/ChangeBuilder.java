@@ -17,7 +17,6 @@ import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
@@ -38,7 +37,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,7 +53,6 @@ final class ChangeBuilder implements AutoCloseable {
   private final Uploader uploader;
   private final Fetcher fetcher;
   private final UnaryOperator<BuildRules> refresh;
-  private IntSupplier level = () -> FeatureLevels.FIRST;
 
   /**
    * Uses {@code store} without owning it.
@@ -76,11 +73,6 @@ final class ChangeBuilder implements AutoCloseable {
     this.uploader = new Uploader(store, names, threads, recent);
     this.fetcher = new Fetcher(store, cache, keptMs, threads, recent);
     this.refresh = refresh;
-  }
-
-  /** Lets its rewrites use the formats of a cluster's feature level. To be called before any. */
-  void followLevel(IntSupplier ofCluster) {
-    level = ofCluster;
   }
 
   Change.Seal seal(BuildRules rules, byte[] jsonLines) throws IOException {
@@ -119,7 +111,7 @@ final class ChangeBuilder implements AutoCloseable {
               continue;
             }
             List<Piece> context = job.context() == null ? null : Piece.cutTo(part, job.context());
-            var builder = new SegmentBuilder(engine.atLevel(level.getAsInt()), rules, scratch);
+            var builder = new SegmentBuilder(engine.forRewrites(), rules, scratch);
             if (job.packs()) {
               builder.pack(its, context, source, outputs);
             } else {
@@ -224,7 +216,7 @@ final class ChangeBuilder implements AutoCloseable {
         job.inputs().stream().map(piece -> piece.content().rows()).toList(),
         source -> {
           for (ShardSet part : merge.parts()) {
-            SegmentBuilder.ofShortLived(engine.atLevel(level.getAsInt()), job.rules())
+            SegmentBuilder.ofShortLived(engine.forRewrites(), job.rules())
                 .compact(
                     job.mergedIn(part), Piece.cutTo(part, merge.context()), source, built::add);
           }

@@ -91,7 +91,7 @@ public final class WorkerProcess implements AutoCloseable {
     ChangeBuilder builder =
         parts.own(
             new ChangeBuilder(store, names, cache, Job.Carry.KEPT_MS, recent, catalog::forUpload));
-    builder.followLevel(wire::level);
+
     claim = parts.own(new StoreClaim(store, wire, catalog, link));
     var scrub = new Scrub(catalog, store, wire);
     var sweep = new Sweep(catalog, store, claim, names, scrub);

@@ -25,7 +25,6 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -52,7 +51,7 @@ class SealChargesTest {
   private static final int IDS = 150;
   private static final int STEPS = 12;
 
-  private final Engine engine = Engine.configured().atLevel(FeatureLevels.SECOND);
+  private final Engine engine = Engine.configured().forRewrites();
   private final Catalog catalog = new Catalog();
   private final Map<String, byte[]> files = new HashMap<>();
 

@@ -477,8 +477,7 @@ public final class Catalog {
 
   /** The present moment. */
   public WriteToken token() {
-    return new WriteToken(
-        uploadEpoch, revisions.latest(), level < FeatureLevels.SECOND ? 0 : cell().inTokens());
+    return new WriteToken(uploadEpoch, revisions.latest(), cell().inTokens());
   }
 
   public CellId cell() {

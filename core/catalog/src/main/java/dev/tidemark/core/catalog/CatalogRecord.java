@@ -44,7 +44,7 @@ public sealed interface CatalogRecord {
   /** Begins an upload epoch, and so ends the oldest one that could still be committed. */
   record EpochStarted() implements CatalogRecord {}
 
-  /** The present upload epoch began at this time of day. See {@link EpochDates}. From level 2. */
+  /** The present upload epoch began at this time of day. See {@link EpochDates}. */
   record EpochDated(long timeMs) implements CatalogRecord {}
 
   /** Says how many of the upload epochs so far were jumped over. See {@link Breaks#age}. */
@@ -251,7 +251,7 @@ public sealed interface CatalogRecord {
   /** Gives up a waiting compaction or swap that is not in next. A seal is never discarded. */
   record Discarded(String collection, long change) implements OfCollection {}
 
-  /** See {@link CollectionState#backedUp}. It needs feature level 2. */
+  /** See {@link CollectionState#backedUp}. */
   record BackedUp(String collection, DropAfterBackup.Mark latest) implements OfCollection {}
 
   record RewriteOrdered(String collection) implements OfCollection {}
@@ -286,7 +286,7 @@ public sealed interface CatalogRecord {
 
   /**
    * Gives an opaque copy that follows the positions of its collection, but for those of its own
-   * sources. It needs feature level 2.
+   * sources.
    */
   record FollowedPositions(String collection, Map<String, Long> sources)
       implements OfChangesSinceFork {}
@@ -313,7 +313,7 @@ public sealed interface CatalogRecord {
    */
   record Unfollowed(String collection, long from) implements OfChangesSinceFork {}
 
-  /** A draft takes no more of its collection's writes. From {@code FeatureLevels.SECOND} on. */
+  /** A draft takes no more of its collection's writes. */
   record Overrun(String collection) implements OfChangesSinceFork {}
 
   /** A draft's collection has acknowledged something that cannot be carried over. */
@@ -332,7 +332,7 @@ public sealed interface CatalogRecord {
   /** Keeps the collection's saved rows, in place of any checkpoint of that name. */
   record Checkpointed(String collection, String name, long expiresAt) implements OfCollection {}
 
-  /** The same for just the rows that an opaque collection serves. From feature level 2. */
+  /** The same for just the rows that an opaque collection serves. */
   record CheckpointedServed(String collection, String name, long expiresAt)
       implements OfCollection {}
 

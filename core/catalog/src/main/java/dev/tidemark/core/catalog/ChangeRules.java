@@ -12,7 +12,6 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -82,13 +81,9 @@ public final class ChangeRules {
   }
 
   /** The rules but those of a change's files, for a draft that shares these with its collection. */
-  public static void checkShared(CollectionState draft, Change change, int level) {
+  public static void checkShared(CollectionState draft, Change change) {
     requireNoSwitch(draft, change);
     checkSegments(draft, change);
-    if (level < FeatureLevels.SECOND) {
-      requireUnmixed(
-          draft, change); // The collection has served that seal, but the copy cannot note it.
-    }
   }
 
   private static void requireUnmixed(CollectionState state, Change change) {
@@ -180,7 +175,7 @@ public final class ChangeRules {
                   seal,
                   from.opensEdition()
                       ? "came back with a rollback"
-                      : "was saved before the upgrade was finalized",
+                      : "was saved by an earlier release",
                   orReplace));
     }
   }

@@ -82,8 +82,8 @@ public record ClusterStatus(
         List.of(),
         Map.of(),
         List.of(),
-        FeatureLevels.FIRST,
-        FeatureLevels.FIRST,
+        FeatureLevels.SUPPORTED.lowest(),
+        FeatureLevels.SUPPORTED.lowest(),
         0);
   }
 

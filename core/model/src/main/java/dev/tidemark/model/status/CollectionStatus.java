@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows the exact count at current, or null while some shard has no copy that serves it
  * @param sources the saved position of each stream
  * @param tailRows the rows, patches and deletes of small writes that are in no segment yet
- * @param sourceHistory null below feature level 2
+ * @param sourceHistory set in every reply
  */
 public record CollectionStatus(
     String name,

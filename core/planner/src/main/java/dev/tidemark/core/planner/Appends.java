@@ -15,7 +15,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Shares;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
@@ -58,9 +57,6 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
       onlyDeletes &= lines.deletes() == lines.rows();
       patches |= lines.patches() > 0;
       bytes += lines.bytes().length;
-      if (lines.excess() > 0 && planner.catalog().level() < FeatureLevels.SECOND) {
-        throw sealInstead(); // A coordinator of the last release would drop that charge.
-      }
     }
     PushBack.beforeAppending(runtime, onlyDeletes)
         .ifPresent(why -> Submissions.refuse(runtime, why));

@@ -17,7 +17,6 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.function.Function;
@@ -175,12 +174,9 @@ record CollectionRestores(
   }
 
   private Progress progress(long id, boolean searchable) {
-    boolean inherits = planner.catalog().level() >= FeatureLevels.SECOND;
+
     return new Progress(
-        id,
-        planner.catalog().uploadEpoch(),
-        searchable,
-        inherits ? planner.settings().epochMs() : 0);
+        id, planner.catalog().uploadEpoch(), searchable, planner.settings().epochMs());
   }
 
   private static TidemarkException conflict(String why) {

@@ -33,7 +33,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.model.FeatureLevels;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -162,7 +161,7 @@ public final class Planner {
   public void setTimeOfDay(long timeMs) {
     EpochDates dates = state.catalog().receipts().dates();
     dates.setClock(timeMs, state.settings().epochMs());
-    if (state.catalog().level() < FeatureLevels.SECOND || !state.catalog().hasHadCollections()) {
+    if (!state.catalog().hasHadCollections()) {
       return;
     }
     if (dates.isPresentDrawnOut()) {

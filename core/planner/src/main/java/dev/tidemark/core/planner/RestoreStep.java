@@ -40,7 +40,7 @@ public sealed interface RestoreStep {
    *
    * @param uploadEpoch for the names of new files
    * @param searchable whether every entry serves all its writes
-   * @param epochMs how long an upload epoch lasts, or 0 if the cluster cannot {@link Inherit} yet
+   * @param epochMs how long an upload epoch lasts
    */
   record Progress(long id, long uploadEpoch, boolean searchable, long epochMs) {}
 }

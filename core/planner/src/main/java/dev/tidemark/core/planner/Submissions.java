@@ -20,7 +20,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
@@ -60,9 +59,8 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
         call.external() ? runtime.losses().supersededBy(call.change()) : List.of();
     ChangeRules.check(
         planner.catalog(), state, call.change(), superseded, planner.uploads().floorFor(call));
-    CatalogRecord.Saved saved =
-        CallRules.saved(
-            state.spec(), FlushRules.asRecorded(state, call, planner.catalog().level()));
+    FlushRules.requireSameEntries(state, call);
+    CatalogRecord.Saved saved = CallRules.saved(state.spec(), call).countingAs(Written.by(call));
     if (call.change() instanceof Change.Seal seal) {
       List<Content> segments = Alterations.loadedFor(state, seal);
       Intake intake = Intake.of(segments, call.writes());
@@ -90,9 +88,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
     } else if (call.external() && state.waiting().size() >= MAX_WAITING) {
       refuse(runtime, PushBack.waiting(runtime));
     }
-    if (planner.catalog().level() >= FeatureLevels.SECOND) {
-      saved = saved.countingAs(Written.by(call));
-    }
+
     superseded.forEach(runtime.losses()::discard);
     runtime.save(saved.with(carryOver.changing(runtime, saved.change())));
     carryOver.saved(runtime, state, call, saved.sources());

@@ -12,17 +12,13 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntry;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A seal can take the middle of a tail, so a run's ends do not say which entries it has. Here a
@@ -59,38 +55,7 @@ class FlushInputsTest {
   }
 
   @Test
-  void atTheFirstLevelNeitherIsBuiltWhileTheOtherWouldGetItsRows() {
-    leadAfter(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
-    checkpoint("before", true);
-    ToPeer.Work early = nextCut();
-    sealTheSecond();
-    checkpoint("after", true);
-
-    assertRefused(early);
-    assertThat(worker.work(2_000, Job.Flush.class)).noneMatch(job -> job.cut() != null);
-    checkpoint("before", false);
-    finish(nextCut());
-    assertThat(rowsOf("after")).isEqualTo(3);
-  }
-
-  @Test
-  void atTheFirstLevelTheLogNamesACutAsTheReleaseBeforeDoes() {
-    leadAfter(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
-    checkpoint("before", true);
-    String file = rig.state("shop").cuts().findFirst().orElseThrow().content().rows().file();
-    var logged = new ArrayList<CatalogRecord>();
-    rig.onRecord = logged::add;
-    finish(nextCut());
-    assertThat(logged)
-        .filteredOn(CatalogRecord.Saved.class::isInstance)
-        .map(saved -> ((Change.Flush) ((CatalogRecord.Saved) saved).change()).cut())
-        .contains(file);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevels.FIRST, FeatureLevels.SECOND})
-  void aCheckpointThatWasSetAgainDoesNotGetItsEarlierCutsRows(int level) {
-    leadAfter(new CatalogRecord.LevelRaised(level));
+  void aCheckpointThatWasSetAgainDoesNotGetItsEarlierCutsRows() {
     checkpoint("good", true);
     ToPeer.Work early = nextCut();
     sealTheSecond();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.DropAfterBackup;
@@ -423,71 +424,27 @@ class MovedNameTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "first", "east", "first east west"})
-  void aNameStaysUntilItsGuardsFromBeforeTheUpgradeHaveExpired(String finalized) {
-    service = new Service(0, FeatureLevels.FIRST);
+  @ValueSource(strings = {"east", "first east west"})
+  void aNameStaysUntilItsGuardsFromBeforeTheUpgradeHaveExpired(String upgraded) {
+
     recreateIn("east");
     service.fence(SHOP, List.of("fenced"));
-    Service.CELLS.stream().filter(finalized::contains).forEach(this::finalizeIn);
+    Service.CELLS.stream().filter(upgraded::contains).forEach(this::upgradeFromLevel1);
     service.passEpochs(Catalog.OPEN_EPOCHS - 1);
     new Errand(Kind.DROP, "east").carryOut();
 
-    assertThatThrownBy(() -> service.bind(SHOP, "west")).hasMessageContaining("upgrade finalize");
-    service.passEpochs(finalized.contains("west") ? 2 : Catalog.OPEN_EPOCHS + 1);
+    assertThatThrownBy(() -> service.bind(SHOP, "west")).hasMessageContaining("after the upgrade");
+    service.passEpochs(2);
     recreateIn("west");
   }
 
   @Test
-  void aTrialRestoreBeforeTheUpgradeIsFinalizedWarnsAgainstTheDrop() {
-    service = new Service(0, FeatureLevels.FIRST);
+  void aTrialRestoreJustAfterSuchAnUpgradeWarnsAgainstTheDrop() {
     recreateIn("east");
+    Service.CELLS.forEach(this::upgradeFromLevel1);
 
     assertThatThrownBy(() -> service.bind(SHOP, "west"))
         .hasMessageContainingAll("is in use in cell east", "do not drop it yet");
-    Service.CELLS.forEach(this::finalizeIn);
-    assertThatThrownBy(() -> service.bind(SHOP, "west")).hasMessageContaining("do not drop it yet");
-  }
-
-  @Test
-  void theFenceOfAnUnusedNameReachesACellThatIsNotFinalized() {
-    service = new Service(0, FeatureLevels.FIRST);
-    service.fence(SHOP, List.of("fenced"));
-    recreateIn("east");
-
-    assertThat(refusalOf(() -> writePlainly("fenced"))).isEqualTo(ErrorCode.CONFLICT);
-    assertThat(writePlainly("other").repeated()).isFalse();
-  }
-
-  @Test
-  void aLaterCellsTokenOutlastsTheUpgrade() {
-    service = new Service(0, FeatureLevels.FIRST);
-    recreateIn("east");
-    WriteToken token = service.cell("east").log.token();
-    write("before", token, null);
-    Service.CELLS.forEach(this::finalizeIn);
-
-    assertThat(refusalOf(() -> write("after", token, null)))
-        .as("a token from just before the upgrade")
-        .isNull();
-    assertThat(service.cell("east").log.token().mayReplace(token)).isTrue();
-  }
-
-  @Test
-  void butNoOtherThatNamesTheFirstCellPassesForIt() {
-    service = new Service(0, FeatureLevels.FIRST);
-    recreateIn("east");
-    WriteToken early = service.cell("east").log.token();
-    Service.CELLS.forEach(this::finalizeIn);
-    service.fence(SHOP, List.of("fenced"));
-    WriteToken now = service.cell("east").log.token();
-
-    assertThat(refusalOf(() -> write("fenced", early, null))).isEqualTo(ErrorCode.FENCED);
-    for (WriteToken other :
-        List.of(
-            new WriteToken(now.epoch(), now.revision()),
-            new WriteToken(early.epoch(), early.revision(), now.cell() + 1))) {
-      assertThat(refusalOf(() -> write("fenced", other, null))).isEqualTo(ErrorCode.EXPIRED_TOKEN);
-    }
   }
 
   @Test
@@ -578,8 +535,9 @@ class MovedNameTest {
     assertThat(cell.log.collection(SHOP)).isEmpty();
   }
 
-  private void finalizeIn(String cell) {
-    service.cell(cell).call(new Call.Upgrade(FeatureLevels.SECOND));
+  private void upgradeFromLevel1(String cell) {
+    service.cell(cell).log.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
+    service.failOver(cell);
   }
 
   @Test

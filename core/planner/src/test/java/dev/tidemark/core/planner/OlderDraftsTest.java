@@ -134,24 +134,6 @@ class OlderDraftsTest {
     assertThat(rig.state("shop").sources()).isEmpty();
   }
 
-  /** The release before could not replay that publish. */
-  @Test
-  void butOnlyOnceTheUpgradeIsFinalized() {
-    draftThatFollows();
-    follow(Map.of("feed", 2L));
-    Content own = old.save(DRAFT, 0);
-    Rig rig = old.upgrade();
-    failConversions(rig);
-    assertThatThrownBy(() -> publishDiscarding(rig, "early"))
-        .hasMessageContaining("make the draft");
-
-    rig.call(new Call.Upgrade(FeatureLevels.SECOND));
-    failConversions(rig);
-    publishDiscarding(rig, "late");
-    assertThat(served(rig)).containsExactly(own);
-    assertThat(rig.state("shop").sources()).isEmpty();
-  }
-
   @Test
   void itKeepsTheWritesBeforeTheBlockedOne() {
     draftThatFollows();

@@ -11,7 +11,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Reindex;
 import dev.tidemark.model.TidemarkException;
@@ -222,27 +221,6 @@ class OpaqueHistoryTest {
     pipeline.withdraw(DRAFT, own);
     pipeline.finishLoading();
     assertHasJustItsBatches(DRAFT);
-    pipeline.publish(false);
-
-    assertHasJustItsBatches(SHOP);
-  }
-
-  @Test
-  void beforeTheUpgradeIsFinalizedWhatWouldLeaveAWrongPositionIsRefused() {
-    var older = new Catalog(pipeline.rig.log.image());
-    older.replay(new CatalogRecord.Dropped(SHOP));
-    older.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
-    pipeline = new OpaquePipeline(older);
-    pipeline.feed(SHOP, 1, List.of());
-    pipeline.makeDraft(true, true);
-    pipeline.feed(SHOP, 2, List.of(pipeline.reindex(SHOP, pipeline.served(SHOP).getFirst())));
-    pipeline.stopLoading();
-    long third = pipeline.feed(SHOP, 3, List.of());
-
-    assertThatThrownBy(() -> pipeline.withdraw(SHOP, third)).hasMessageContaining("finalized");
-    pipeline.feed(SHOP, 4, List.of(pipeline.reindex(SHOP, pipeline.served(SHOP).getFirst())));
-    pipeline.finishLoading();
-    assertThatThrownBy(() -> pipeline.publish(true)).hasMessageContaining("finalize");
     pipeline.publish(false);
 
     assertHasJustItsBatches(SHOP);

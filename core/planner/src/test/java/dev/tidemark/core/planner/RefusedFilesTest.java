@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.SourcePosition;
 import java.util.List;
@@ -171,20 +169,6 @@ class RefusedFilesTest {
 
     assertThat(pipeline.batches(SHOP)).containsExactly(1L);
     assertThat(pipeline.state(SHOP).sources()).isEqualTo(Map.of("feed", 1L));
-  }
-
-  @Test
-  void beforeTheUpgradeIsFinalizedSuchAPublishIsRefused() {
-    var older = new Catalog(pipeline.rig.log.image());
-    older.replay(new CatalogRecord.Dropped(SHOP));
-    older.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
-    pipeline = new OpaquePipeline(older);
-    pipeline.node.neverOpensNextOf.add(SHOP);
-    pipeline.seal(SHOP, 1);
-    pipeline.refuseOldestChangeOf(SHOP);
-    pipeline.makeDraft(false, false);
-
-    assertThatThrownBy(() -> pipeline.publish(false)).hasMessageContaining("not be rolled back");
   }
 
   @Test

@@ -12,7 +12,6 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -40,19 +39,13 @@ final class Service {
 
   /** Each cell is {@code epochsApart} older than the one before it. */
   Service(int epochsApart) {
-    this(epochsApart, FeatureLevels.SUPPORTED.highest());
-  }
 
-  Service(int epochsApart, int level) {
     for (String name : CELLS) {
       var log = new Catalog();
       for (int epoch = 0; epoch < rigs.size() * epochsApart; epoch++) {
         log.replay(new CatalogRecord.EpochStarted());
       }
-      if (level < FeatureLevels.SUPPORTED.highest()) {
-        new Rig(log).settle(); // The first planner takes the highest level.
-        log.replay(new CatalogRecord.LevelRaised(level));
-      }
+
       var rig = new Rig(log);
       rig.addNodes(1, 1_000 * Rig.MB);
       if (!rigs.isEmpty()) {

@@ -21,10 +21,10 @@ class UpgradeEntryTest {
     var entries = new ArrayList<RecordBatch>();
     rig.onBatch = entries::add;
 
-    rig.offer(new Call.Upgrade(FeatureLevels.SECOND), _ -> {}, _ -> {});
+    rig.offer(new Call.Upgrade(FeatureLevels.THIRD), _ -> {}, _ -> {});
     rig.create("in-the-same-turn", 1, 1);
 
     assertThat(entries.getFirst().records())
-        .endsWith(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+        .endsWith(new CatalogRecord.LevelRaised(FeatureLevels.THIRD));
   }
 }

@@ -733,7 +733,7 @@ public sealed interface Call<R> {
     }
   }
 
-  /** Says that a backup of this collection alone is complete. It needs feature level 2. */
+  /** Says that a backup of this collection alone is complete. */
   record BackedUp(String collection, long id, long contents, long location)
       implements Call<Boolean> {
     @Override

@@ -38,7 +38,7 @@ public sealed interface Job {
    *     it has several shards, and otherwise as few as the rules allow
    * @param gather is passed on to the change
    * @param packs whether each part gets as few outputs as the rules allow, which then span its
-   *     shards. All but its last are full. It is set from feature level 2 on.
+   *     shards. All but its last are full.
    */
   record Compact(
       BuildRules rules,

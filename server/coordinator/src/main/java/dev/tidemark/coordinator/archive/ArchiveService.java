@@ -134,9 +134,7 @@ public final class ArchiveService implements AutoCloseable {
    */
   public StartCheck.Finding checkStart(boolean hasStore, Supplier<CatalogImage> confirmed)
       throws IOException {
-    return store.hasOnlyEarlierRelease()
-        ? new StartCheck.NoLoss() // Until they are upgraded, the archiver finds a loss afterwards.
-        : StartCheck.run(store.early(hasStore ? host.cluster() : 0), host.cluster(), confirmed);
+    return StartCheck.run(store.early(hasStore ? host.cluster() : 0), host.cluster(), confirmed);
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.model.ArchiveRequest;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.wire.ArchiveRelay;
 import dev.tidemark.wire.Connection;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +47,7 @@ final class RelayedStore implements ArchiveStore {
 
   @Override
   public ArchiveRequest.Reply serve(ArchiveRequest request) throws IOException {
-    Iterator<Connection> unasked = peersInTurn(request).iterator();
+    Iterator<Connection> unasked = peersInTurn().iterator();
     var answers = new LinkedBlockingQueue<Answer>();
     String why = "no query node or worker is connected";
     try {
@@ -94,32 +92,16 @@ final class RelayedStore implements ArchiveStore {
         .map(Favourite::peer);
   }
 
-  private List<Connection> peersInTurn(ArchiveRequest request) {
-    Predicate<Connection> understands =
-        peer -> !(request instanceof ArchiveRequest.EarlyRead) || readsEarly(peer);
-    return Stream.of(
-            favoured().filter(understands),
-            some(Reach.Kind.WORKER, understands),
-            some(Reach.Kind.NODE, understands))
+  private List<Connection> peersInTurn() {
+    return Stream.of(favoured(), some(Reach.Kind.WORKER), some(Reach.Kind.NODE))
         .flatMap(peers -> peers)
         .distinct()
         .toList();
   }
 
-  private Stream<Connection> some(Reach.Kind kind, Predicate<Connection> understands) {
+  private Stream<Connection> some(Reach.Kind kind) {
     var all = new ArrayList<>(reach.connections(kind));
     Collections.shuffle(all);
-    return all.stream().filter(understands).limit(ASKED_OF_EACH_KIND);
-  }
-
-  /** Whether nodes or workers are there, and all run a release that cannot read early. */
-  boolean hasOnlyEarlierRelease() {
-    List<Connection> peers =
-        Stream.of(Reach.Kind.values()).flatMap(kind -> reach.connections(kind).stream()).toList();
-    return !peers.isEmpty() && peers.stream().noneMatch(RelayedStore::readsEarly);
-  }
-
-  private static boolean readsEarly(Connection peer) {
-    return peer.supports(FeatureLevels.SECOND);
+    return all.stream().limit(ASKED_OF_EACH_KIND);
   }
 }

@@ -3,7 +3,6 @@ package dev.tidemark.coordinator.archive;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.history.Restore;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ArchiveStore;
 import java.io.IOException;
 import java.util.List;
@@ -55,9 +54,7 @@ public final class StartCheck {
     if (!Provenance.continues(latest.image(), confirmed.get())) {
       return new Lost("the disks may have changes that the archive lacks");
     }
-    return latest.image().level() >= FeatureLevels.SECOND
-        ? new Behind(latest.image(), latest.timeMs())
-        : new Lost("the upgrade has not been finalized");
+    return new Behind(latest.image(), latest.timeMs());
   }
 
   private static boolean showsLoss(

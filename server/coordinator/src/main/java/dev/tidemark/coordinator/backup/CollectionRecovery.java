@@ -86,11 +86,9 @@ public record CollectionRecovery(
       Runnable renew = () -> isSearchable(name, lease.id());
       var _ = Periodic.schedule(renewals, renew, RENEWAL_MS, RENEWAL_MS, TimeUnit.MILLISECONDS);
       source.requireUndamaged(Transfers.run(files, objects -> copy(objects, names)));
-      if (lease.epochMs() > 0) {
-        InheritedKeys.of(
-                image, saved.state(), takenAtMs, System.currentTimeMillis(), lease.epochMs())
-            .forEach(each -> inherit(name, lease.id(), each));
-      }
+
+      InheritedKeys.of(image, saved.state(), takenAtMs, System.currentTimeMillis(), lease.epochMs())
+          .forEach(each -> inherit(name, lease.id(), each));
     }
     commit(renamed);
     return lease.id();

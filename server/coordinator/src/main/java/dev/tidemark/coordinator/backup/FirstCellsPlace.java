@@ -7,7 +7,6 @@ import dev.tidemark.core.protocol.CellSurvey;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,7 +72,7 @@ record FirstCellsPlace(
             || old.stream()
                 .filter(it -> running.contains(it.group()))
                 .anyMatch(this::isOfTheService);
-    Provenance.BackupId source = isCopy ? manifest.id().withoutAncestor() : succeeding(gone, live);
+    Provenance.BackupId source = isCopy ? manifest.id().withoutAncestor() : succeeding(gone);
     return manifest
         .catalog()
         .replacing(replaced)
@@ -94,10 +93,8 @@ record FirstCellsPlace(
    * An earlier restore that this one knows nothing of may be the live service, so its clients must
    * not follow ({@code BackupTest}).
    */
-  private Provenance.BackupId succeeding(List<Long> gone, CatalogImage live) {
-    if (Math.max(live.level(), manifest.catalog().level()) < FeatureLevels.SECOND) {
-      return manifest.id();
-    }
+  private Provenance.BackupId succeeding(List<Long> gone) {
+
     var all = new ArrayList<>(gone);
     Provenance.BackupId earlier = manifest.catalog().provenance().restoredFrom();
     if (earlier != null && earlier.ancestor() != 0) {

@@ -15,7 +15,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.wire.ArchiveEnd;
@@ -170,9 +169,7 @@ public final class RemoteCatalog implements LiveCatalog {
 
   /** After a backup of one collection, has a drop refused that would lose later writes. */
   public void backedUp(Manifest backup, BackupLocation at) throws IOException {
-    if (backup.catalog().level() < FeatureLevels.SECOND) {
-      return;
-    }
+
     for (CollectionState state : backup.catalog().collections()) {
       if (state.spec().name().equals(backup.only())) {
         var call =

@@ -79,9 +79,8 @@ class StartCheckTest {
     }
   }
 
-  /** The release before could not read the entry that catches up. */
   @Test
-  void aLossIsFoundBeforeTheUpgradeIsFinalizedButNotMended() throws IOException {
+  void disksOfAnUpgradeThatWasNeverFinalizedCatchUpToo() throws IOException {
     var early = new ArchivingGroup(Duration.ZERO, 1 << 20);
     early.create("shop");
     CatalogImage copy = early.catalog.image();
@@ -89,7 +88,7 @@ class StartCheckTest {
     early.second();
 
     assertThat(StartCheck.run(early.store, early.cluster, () -> copy))
-        .isEqualTo(new StartCheck.Lost("the upgrade has not been finalized"));
+        .isInstanceOf(StartCheck.Behind.class);
   }
 
   @Test

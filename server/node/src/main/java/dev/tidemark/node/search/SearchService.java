@@ -150,7 +150,7 @@ public final class SearchService {
         waitedMs -> {
           int behind = intake.waiting(ask.collection());
           return shards
-              .serve(ask, TurnRunner.leftMs(ask.timeoutMs(), waitedMs), wire.level())
+              .serve(ask, TurnRunner.leftMs(ask.timeoutMs(), waitedMs))
               .thenApply(reply -> new ShardServer.Reply(reply.parts(), reply.backlog() + behind));
         });
   }

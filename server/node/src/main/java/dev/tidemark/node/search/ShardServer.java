@@ -13,7 +13,6 @@ import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.search.Queries;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.Engines;
@@ -136,13 +135,6 @@ public final class ShardServer implements Turns.Cores {
     return new BuiltInSearch(call, listsIds ? queries.listingIds() : queries, threads);
   }
 
-  private EngineSearch compileForPeer(CollectionSpec spec, Request request, int level) {
-    EngineSearch search = compile(spec, request.search(), request.round(), request.verified());
-    return level < FeatureLevels.SECOND && search instanceof BuiltInSearch builtIn
-        ? new BuiltInSearch(builtIn.call(), builtIn.queries().sendingWholeGroups(), threads)
-        : search;
-  }
-
   UsageMeter usage() {
     return keeper.usage();
   }
@@ -153,15 +145,15 @@ public final class ShardServer implements Turns.Cores {
     return CompletableFuture.completedFuture(true);
   }
 
-  /** Serves another node, which runs at the feature level {@code level} or above. */
-  CompletableFuture<Reply> serve(Request request, long leftMs, int level) {
+  /** Serves another node. */
+  CompletableFuture<Reply> serve(Request request, long leftMs) {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMs);
     return serve(
         new Ask(
             self,
             request.collection(),
             request.length(),
-            spec -> compileForPeer(spec, request, level),
+            spec -> compile(spec, request.search(), request.round(), request.verified()),
             true,
             deadlineNanos,
             () -> false,

@@ -100,11 +100,6 @@ public final class Connection {
     return Objects.requireNonNull(hello);
   }
 
-  /** Whether the peer's release can run at this feature level. */
-  public boolean supports(int level) {
-    return hello().levels().contains(level);
-  }
-
   long silentMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
   }

@@ -81,7 +81,8 @@ final class Frame {
       } else if (!levels.overlaps(other.levels)) {
         return runs() + ", and " + other.runs();
       } else if (!supportsLevelOf(other)) {
-        return runs() + ", and the cluster is at level " + other.level;
+        String cure = other.level < levels.lowest() ? ": finalize the last upgrade first" : "";
+        return runs() + ", and the cluster is at level " + other.level + cure;
       }
       return other.supportsLevelOf(this) ? null : other.conflictWith(this);
     }

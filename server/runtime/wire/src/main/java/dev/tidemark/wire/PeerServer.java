@@ -6,7 +6,6 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.UpgradeStatus;
 import java.util.HashMap;
@@ -245,8 +244,7 @@ public final class PeerServer {
 
   /** Whether one of its own nodes or workers can serve an {@link ArchiveRequest.EarlyRead}. */
   public boolean hasEarlyReader() {
-    return seats.all().stream()
-        .anyMatch(link -> link.receives(ArchiveEnd.TOPIC) && link.supports(FeatureLevels.SECOND));
+    return seats.all().stream().anyMatch(link -> link.receives(ArchiveEnd.TOPIC));
   }
 
   /** The highest feature level that all of its own processes support, if any is connected. */

@@ -294,8 +294,7 @@ public final class CallRules {
         catalog.receipts().requireRoom(spec.name(), 1, catalog.collections().size());
       }
       if (write.source() != null) {
-        Sources.check(
-            catalog.collection(spec.name()).orElseThrow(), write.source(), catalog.level());
+        Sources.check(catalog.collection(spec.name()).orElseThrow(), write.source());
       }
       return Optional.empty();
     }
@@ -527,7 +526,7 @@ public final class CallRules {
     boolean beganElsewhere = NameGuards.arrivedAt(catalog, collection) > token.revision();
     // Only the cell that gave a token knows whether an attempt with it took effect. A node lends
     // only tokens of the cell that it calls.
-    if (!token.lent() && (beganElsewhere || !NameGuards.mayHaveGiven(catalog, token))) {
+    if (!token.lent() && (beganElsewhere || token.cell() != now.cell())) {
       throw TidemarkException.withToken(
           ErrorCode.EXPIRED_TOKEN, "the call may have taken effect in another cell", now);
     }

@@ -13,7 +13,6 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,9 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -53,55 +50,28 @@ public final class NameGuards {
   /** The subject that lasts as long as the guards from below feature level 2. */
   private static final String EARLIER = "the earlier release's guards";
 
-  /** The subject that lasts as long as a later cell's tokens from below feature level 2. */
-  private static final String EARLIER_TOKENS = "the earlier release's tokens";
-
   /** What to tell whoever wants to move a collection while guards {@link #canMove} not. */
-  public static final String AWAIT_LEVEL =
-      "Run `tidemark upgrade finalize` if you have not, and wait ten minutes after it";
+  public static final String AWAIT_LEVEL = "Wait until ten minutes after the upgrade";
 
   private NameGuards() {}
 
   /** What to record before a catalog's level is raised to {@code level}. */
   public static List<CatalogRecord> beforeLevel(Catalog catalog, int level) {
-    boolean crosses = catalog.level() < FeatureLevels.SECOND && level >= FeatureLevels.SECOND;
-    var subjects = new ArrayList<String>();
     // The first cell also warns those who would move a name out of another.
-    if (catalog.receipts().size() > 0 || catalog.directory().names() > 0) {
-      subjects.add(EARLIER);
-    }
-    if (catalog.hasHadCollections() && !catalog.cell().isFirst()) {
-      subjects.add(EARLIER_TOKENS);
-    }
-    return crosses && !subjects.isEmpty()
-        ? List.of(new CatalogRecord.Called(0, List.copyOf(subjects), 0, 0))
+    boolean hasGuards = catalog.receipts().size() > 0 || catalog.directory().names() > 0;
+    return catalog.level() < FeatureLevels.SECOND && hasGuards
+        ? List.of(new CatalogRecord.Called(0, List.of(EARLIER), 0, 0))
         : List.of();
   }
 
-  /**
-   * Whether this cell may have given a token out. Below feature level 2 every cell's tokens named
-   * the first, and those stay good after the upgrade ({@code MovedNameTest}).
-   */
-  static boolean mayHaveGiven(Catalog catalog, WriteToken token) {
-    return token.cell() == catalog.token().cell()
-        || (token.cell() == 0 && token.revision() < catalog.revisions().of(EARLIER_TOKENS));
-  }
-
-  /**
-   * Below feature level 2 a catalog cannot take in a name's receipts, and the release before made
-   * receipts that do not say which name they guard.
-   */
+  /** False while there may be receipts from feature level 1, which do not say what they guard. */
   public static boolean canMove(Catalog catalog) {
-    return canMove(catalog.level(), catalog.revisions());
+    return catalog.revisions().of(EARLIER) == 0;
   }
 
   /** The same of a live catalog's image. A backup does not show it. */
   public static boolean canMove(CatalogImage image) {
-    return canMove(image.level(), new Revisions(image.revisions()));
-  }
-
-  private static boolean canMove(int level, Revisions revisions) {
-    return level >= FeatureLevels.SECOND && revisions.of(EARLIER) == 0;
+    return new Revisions(image.revisions()).of(EARLIER) == 0;
   }
 
   static String keptSubject(String name) {
@@ -182,15 +152,15 @@ public final class NameGuards {
   }
 
   /** Why the first cell must leave a name in its cell, if it must. */
-  public static Optional<TidemarkException> obstacle(Catalog first, CellReport.UnusedName unused) {
+  public static Optional<TidemarkException> obstacle(CellReport.UnusedName unused) {
     if (unused.tooMany()) {
       return Optional.of(tooMany(unused.name()));
     }
-    return unused.untraced() || first.level() < FeatureLevels.SECOND
+    return unused.untraced()
         ? Optional.of(
             new TidemarkException(
                 ErrorCode.CONFLICT,
-                "the name %s was dropped or fenced lately, and its idempotency keys and fences cannot go to another cell until ten minutes after `tidemark upgrade finalize`. Use its old cell, or wait until they have expired, in about ten minutes"
+                "the name %s was dropped or fenced lately, and its idempotency keys and fences cannot go to another cell until ten minutes after the upgrade. Use its old cell, or wait until they have expired, in about ten minutes"
                     .formatted(unused.name())))
         : Optional.empty();
   }
@@ -246,17 +216,6 @@ public final class NameGuards {
     var marked =
         new CatalogRecord.Called(
             key, Stream.concat(subjects, Stream.of(Fences.ANY)).toList(), 0, 0);
-    if (catalog.level() >= FeatureLevels.SECOND) {
-      return List.of(new CatalogRecord.ReceiptsAdopted(receipts.toList()), marked);
-    }
-    // The older record makes a receipt young again. That is safe only for a fence.
-    Set<Long> ofFences = byName.keySet().stream().map(Fences::family).collect(Collectors.toSet());
-    Stream<CatalogRecord> fences =
-        receipts
-            .filter(each -> ofFences.contains(each.digest()))
-            .map(
-                each ->
-                    new CatalogRecord.Called(each.key(), List.of(), each.change(), each.digest()));
-    return Stream.concat(fences, Stream.of(marked)).toList();
+    return List.of(new CatalogRecord.ReceiptsAdopted(receipts.toList()), marked);
   }
 }

@@ -3,7 +3,6 @@ package dev.tidemark.core.catalog.collection;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
@@ -58,56 +57,25 @@ public final class FlushRules {
     return "%s:%x:%x".formatted(lines.file(), lines.length(), lines.crc32c());
   }
 
-  /**
-   * Whether a flush can replace this cut and no other. At the first level its record names only the
-   * file, so two cuts with the same ends wait until one has gone or the upgrade is finalized.
-   */
-  public static boolean canReplace(CollectionState state, Piece cut, int level) {
-    return level >= FeatureLevels.SECOND
-        || state
-            .cuts()
-            .filter(other -> fileOf(other).equals(fileOf(cut)))
-            .allMatch(other -> nameOf(other).equals(nameOf(cut)));
-  }
-
-  /**
-   * A call as it is to be logged. It throws if that is a flush which was built from other entries
-   * than it would replace.
-   */
-  public static Call.Submit asRecorded(CollectionState state, Call.Submit call, int level) {
+  /** Throws if the call is a flush which was built from other entries than it would replace. */
+  public static void requireSameEntries(CollectionState state, Call.Submit call) {
     if (!(call.change() instanceof Change.Flush flush)) {
-      return call;
+      return;
     }
-    if (flush.cut() == null) {
-      int built = call.job() == null ? 0 : call.job().entries();
-      if (built > 0
-          && built != state.tail().all().between(flush.first() - 1, flush.last()).size()) {
-        throw outdated();
-      }
-      return call;
+    int built = call.job() == null ? 0 : call.job().entries();
+    boolean same =
+        flush.cut() != null
+            ? state.cuts().anyMatch(cut -> nameOf(cut).equals(flush.cut()))
+            : built == 0
+                || built == state.tail().all().between(flush.first() - 1, flush.last()).size();
+    if (!same) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT, "some of these writes may have become a seal since the job began");
     }
-
-    Piece cut =
-        state
-            .cuts()
-            .filter(each -> nameOf(each).equals(flush.cut()) && canReplace(state, each, level))
-            .findFirst()
-            .orElseThrow(FlushRules::outdated);
-    return level >= FeatureLevels.SECOND
-        ? call
-        : call.with(
-            call.writes(),
-            new Change.Flush(
-                flush.first(), flush.last(), fileOf(cut), flush.outputs(), flush.inputs()));
   }
 
   private static String fileOf(Piece cut) {
     return cut.content().rows().file();
-  }
-
-  private static TidemarkException outdated() {
-    return new TidemarkException(
-        ErrorCode.CONFLICT, "some of these writes may have become a seal since the job began");
   }
 
   /** Whether a flush of entries that are in service has been saved, and is not yet in current. */

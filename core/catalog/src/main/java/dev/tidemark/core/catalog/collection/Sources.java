@@ -3,7 +3,6 @@ package dev.tidemark.core.catalog.collection;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Sha256;
 import dev.tidemark.model.SourceHistory;
 import dev.tidemark.model.SourcePosition;
@@ -30,11 +29,7 @@ public final class Sources {
   private Sources() {}
 
   /** Throws unless the write is the next that its source may save. */
-  public static void check(CollectionState state, SourcePosition write, int level) {
-    if (level < FeatureLevels.SECOND && (write.history() != 0 || write.mark() != null)) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT, "a position's history and mark need `tidemark upgrade finalize`");
-    }
+  public static void check(CollectionState state, SourcePosition write) {
     if (write.history() != 0 && write.history() != historyId(state)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "the collection has another history now; read its positions again");

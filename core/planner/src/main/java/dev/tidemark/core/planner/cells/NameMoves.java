@@ -130,8 +130,7 @@ final class NameMoves {
               moves.remove(name);
               Optional<CellReport.UnusedName> unused =
                   report.unused().stream().filter(it -> it.name().equals(name)).findAny();
-              Optional<TidemarkException> obstacle =
-                  unused.flatMap(it -> NameGuards.obstacle(planner.catalog(), it));
+              Optional<TidemarkException> obstacle = unused.flatMap(NameGuards::obstacle);
               if (used.contains(name)) {
                 moves.put(name, move.failed(inUse(name, move.from())));
               } else if (obstacle.isPresent()) {

@@ -64,7 +64,7 @@ final class NameSweep {
     var used = new HashSet<>(names);
     membership.cells().clashes().forEach(clash -> used.add(clash.name()));
     report.unused().stream()
-        .filter(it -> NameGuards.obstacle(planner.catalog(), it).isPresent())
+        .filter(it -> NameGuards.obstacle(it).isPresent())
         .forEach(it -> used.add(it.name()));
     List<String> homed = directory.namesIn(cell);
     List<String> kept =

@@ -14,7 +14,6 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ForgottenCell;
 import java.util.ArrayList;
@@ -190,9 +189,7 @@ public final class Registrar {
   }
 
   private void mark(Cells cells, long mark) {
-    if (planner.catalog().level() >= FeatureLevels.SECOND) {
-      planner.record(new CatalogRecord.CellsSet(cells.asCopy(mark)));
-    }
+    planner.record(new CatalogRecord.CellsSet(cells.asCopy(mark)));
   }
 
   /** Whether a restore has put this cluster in that one's place, so that it is no original. */
@@ -460,7 +457,7 @@ public final class Registrar {
     Catalog catalog = planner.catalog();
     Lineage lineage = membership.cells().lineage();
     long fresh = lineage.copy() != 0 ? lineage.copy() : catalog.floor();
-    return catalog.level() < FeatureLevels.SECOND ? 0 : catalog.provenance().copyIn(lineage, fresh);
+    return catalog.provenance().copyIn(lineage, fresh);
   }
 
   /** A cell's coordinators are newcomers until every other cell has a list that names them. */

@@ -17,7 +17,6 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -301,7 +300,6 @@ public final class Compaction {
         writes.refusesPatches(),
         reservations.lackingRoom(),
         stopped,
-        planner.catalog().level() >= FeatureLevels.SECOND,
         toPart);
   }
 

@@ -83,10 +83,8 @@ final class Scraps {
             .sorted(Comparator.comparingInt(piece -> piece.shards().first()))
             .collect(groupingBy(scraps::kindOf, LinkedHashMap::new, toList()));
     List<List<Piece>> left = kinds.values().stream().map(scraps::join).toList();
-    if (segments.situation.conditions().mayPack()) {
-      left.forEach(scraps::narrow);
-      kinds.forEach(scraps::pack);
-    }
+    left.forEach(scraps::narrow);
+    kinds.forEach(scraps::pack);
     return scraps.runs;
   }
 

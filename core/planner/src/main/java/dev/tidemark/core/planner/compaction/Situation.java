@@ -55,7 +55,6 @@ record Situation(
    * @param lackingRoom the numbers of the replacements that wait until somebody makes room
    * @param stopped whether writes are being refused, and it has patch segments and has taken none
    *     for a while
-   * @param mayPack whether all workers can {@linkplain Job.Compact#packs pack} segments
    * @param toPart the shards that placement would move, if they had segments of their own
    */
   record Conditions(
@@ -67,7 +66,6 @@ record Situation(
       boolean refusesPatches,
       Set<Long> lackingRoom,
       boolean stopped,
-      boolean mayPack,
       List<ShardSet> toPart) {}
 
   /** A change that needed its fullest node to have so much room. */

@@ -17,7 +17,6 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.TidemarkException;
@@ -174,7 +173,7 @@ public final class CarryOver {
     if (call.change() instanceof Change.Withdraw
         && before.draft() != null
         && takesWrites(collection)) {
-      new OpaqueMirror(planner, collection).followPositionsOf(collectionOf(collection));
+      new OpaqueMirror(collection).followPositionsOf(collectionOf(collection));
     }
     long change = collection.state().counters().change();
     for (String name : planner.catalog().draftsOf(collection.name())) {
@@ -182,7 +181,7 @@ public final class CarryOver {
       if (!takesWrites(draft)) {
         continue;
       } else if (!onlyAdds) {
-        new OpaqueMirror(planner, draft).take(before, call.change(), collection.state());
+        new OpaqueMirror(draft).take(before, call.change(), collection.state());
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
       } else {
@@ -231,8 +230,7 @@ public final class CarryOver {
   /** Whether a following copy can give up the collection's writes from this seal on. */
   boolean canUnfollow(CollectionRuntime draft, Waiting.Seal from) {
     return from.isFollowed()
-        || (planner.catalog().level() >= FeatureLevels.SECOND
-            && UnmarkedSeals.followedFrom(draft.state(), from.number()).isPresent());
+        || UnmarkedSeals.followedFrom(draft.state(), from.number()).isPresent();
   }
 
   /**
@@ -251,7 +249,7 @@ public final class CarryOver {
     }
     its.askedAt = planner.now();
     if (discards && draft.state().spec().opaque()) {
-      new OpaqueMirror(planner, draft).requireTruePositions(collectionOf(draft));
+      new OpaqueMirror(draft).updatePositions(collectionOf(draft));
     }
     Conversions conversions = draft.jobs().conversions();
     Waiting.Seal oldest = conversions.oldest().orElse(null);

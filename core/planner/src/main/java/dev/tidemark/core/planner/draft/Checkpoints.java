@@ -9,7 +9,6 @@ import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CheckpointList;
 import java.util.List;
@@ -183,8 +182,7 @@ public final class Checkpoints {
 
   /** Whether files wait for an own engine, and the positions without them are known. */
   private boolean canKeepServed(CollectionState state) {
-    return planner.catalog().level() >= FeatureLevels.SECOND
-        && state.spec().opaque()
+    return state.spec().opaque()
         && state.opening() == null
         && state.waiting().stream().anyMatch(it -> !it.objects().isEmpty())
         && (state.sources().isEmpty()

@@ -6,12 +6,8 @@ import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.Change;
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.TidemarkException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +20,7 @@ import java.util.stream.Collectors;
  * Gives an opaque draft its collection's changes that name older segments, with their positions.
  * Only a copy that follows has the collection's files in their order, so any other misses them.
  */
-record OpaqueMirror(PlannerState planner, CollectionRuntime draft) {
+record OpaqueMirror(CollectionRuntime draft) {
 
   /** Takes or misses the change that led the collection from {@code before} to {@code after}. */
   void take(CollectionState before, Change change, CollectionState after) {
@@ -44,7 +40,7 @@ record OpaqueMirror(PlannerState planner, CollectionRuntime draft) {
 
   private boolean repeat(CollectionState before, Change change, CollectionState after) {
     discardSuperseded(before, after);
-    var twins = new Replacements(before, draft.state(), planner.catalog().level());
+    var twins = new Replacements(before, draft.state());
     Optional<Change> own = twins.inDraft(change);
     if (own.isEmpty() && twins.isMoot(change)) {
       return true;
@@ -58,7 +54,7 @@ record OpaqueMirror(PlannerState planner, CollectionRuntime draft) {
                   .filter(Waiting.Seal.class::isInstance)
                   .flatMap(it -> it.objects().stream())
                   .collect(Collectors.toSet()));
-      own = new Replacements(before, draft.state(), planner.catalog().level()).inDraft(change);
+      own = new Replacements(before, draft.state()).inDraft(change);
     }
     Boolean external = change instanceof Change.Compact ? true : null;
     own.ifPresent(
@@ -85,7 +81,7 @@ record OpaqueMirror(PlannerState planner, CollectionRuntime draft) {
 
   /** To be called only with a state of the collection whose every change the draft has. */
   void followPositionsOf(CollectionState collection) {
-    if (canRecordPositions() && hasOtherPositionsThan(collection)) {
+    if (hasOtherPositionsThan(collection)) {
       draft
           .replicas()
           .record(new CatalogRecord.FollowedPositions(draft.name(), collection.sources()));
@@ -93,19 +89,10 @@ record OpaqueMirror(PlannerState planner, CollectionRuntime draft) {
   }
 
   /** A publish that discards changes gives the collection the draft's positions. */
-  void requireTruePositions(CollectionState collection) {
-    if (!canRecordPositions() && kind().changed() && hasOtherPositionsThan(collection)) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT,
-          "until `tidemark upgrade finalize`, a copy that follows cannot tell the positions of its rows; publish it without discard_changes, or make it again");
-    }
+  void updatePositions(CollectionState collection) {
     if (kind().takesWritesOf(collection)) {
       followPositionsOf(collection);
     }
-  }
-
-  private boolean canRecordPositions() {
-    return planner.catalog().level() >= FeatureLevels.SECOND;
   }
 
   private boolean hasOtherPositionsThan(CollectionState collection) {

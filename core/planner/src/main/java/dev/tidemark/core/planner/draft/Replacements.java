@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 /**
  * Finds what a pipeline's change of a collection's segments is in a draft that shares its files.
  */
-record Replacements(CollectionState collection, CollectionState draft, int level) {
+record Replacements(CollectionState collection, CollectionState draft) {
   /** No segment has this id. */
   private static final long NO_TWIN = 0;
 
@@ -92,7 +92,7 @@ record Replacements(CollectionState collection, CollectionState draft, int level
 
   private boolean isAllowed(Change own) {
     try {
-      ChangeRules.checkShared(draft, own, level);
+      ChangeRules.checkShared(draft, own);
       return draft.waiting().size() < Draft.MAX_WAITING;
     } catch (TidemarkException _) {
       return false;

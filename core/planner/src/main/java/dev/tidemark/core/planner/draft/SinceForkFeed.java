@@ -11,7 +11,6 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
 import java.util.LinkedHashSet;
@@ -103,7 +102,7 @@ public final class SinceForkFeed {
     if (lags(draft) && !hasRoomToCatchUp(draft)) {
       CarryOver.miss(draft, "the small writes that piled up while workers could not build them");
       // One that follows goes on after a miss, which is of one change and not of all later ones.
-      if (lags(draft) && planner.catalog().level() >= FeatureLevels.SECOND) {
+      if (lags(draft)) {
         draft.replicas().record(new CatalogRecord.Overrun(draft.name()));
       }
     }

@@ -209,7 +209,6 @@ public final class Flushes {
     CollectionState state = collection.state();
     return state
         .cuts()
-        .filter(cut -> FlushRules.canReplace(state, cut, planner.catalog().level()))
         .findFirst()
         .map(
             cut -> {

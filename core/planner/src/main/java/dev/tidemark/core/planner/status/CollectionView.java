@@ -6,7 +6,6 @@ import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Residency;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * @param waits the most serious first
  * @param entries the URLs of those that can answer now
  * @param crowded whether some shard has two copies on one machine or in one zone
- * @param level the feature level, or 0 in a view that only a listing reads
  */
 public record CollectionView(
     CollectionState catalog,
@@ -47,8 +45,7 @@ public record CollectionView(
     List<SliceRows> rows,
     long tailBytes,
     boolean crowded,
-    long ignoredLines,
-    int level) {
+    long ignoredLines) {
 
   static CollectionView ofDormant(CollectionState state) {
     return new CollectionView(
@@ -64,7 +61,6 @@ public record CollectionView(
         List.of(),
         state.tail().all().charge(),
         false,
-        0,
         0);
   }
 
@@ -143,9 +139,7 @@ public record CollectionView(
         .withRows(
             catalog.isWhole(catalog.current()) ? SliceRows.total(catalog.current(), rows) : null)
         .withHealth(spec.quotaBytes(), problems)
-        .withSources(
-            Sources.positions(catalog.sources()),
-            level < FeatureLevels.SECOND ? null : Sources.historyOf(catalog));
+        .withSources(Sources.positions(catalog.sources()), Sources.historyOf(catalog));
   }
 
   /** Current goes by the number that its answers have. */

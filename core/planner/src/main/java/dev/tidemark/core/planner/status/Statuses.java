@@ -99,8 +99,7 @@ public final class Statuses {
         reportedRows(runtime),
         runtime.footprint().tail().of(collection.allShards()),
         !crowding.isEmpty(),
-        collection.ignoredLines().total(),
-        planner.catalog().level());
+        collection.ignoredLines().total());
   }
 
   public static @Nullable Long rows(CollectionRuntime runtime) {
