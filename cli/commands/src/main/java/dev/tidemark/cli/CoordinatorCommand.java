@@ -5,7 +5,9 @@ import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.CoordinatorProcess;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.store.LeaseNote;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -63,6 +65,14 @@ final class CoordinatorCommand extends ServerCommand {
 
   @Mixin HistoryOption history;
 
+  @Option(
+      names = "--store-lease",
+      paramLabel = "TIME",
+      converter = HistoryOption.Length.class,
+      description =
+          "How long writes outlast an outage of the store, and a restore waits. Default: 30s.")
+  Duration storeLease = LeaseNote.DEFAULT;
+
   @ArgGroup(exclusive = false)
   @Nullable Joining joining;
 
@@ -104,7 +114,8 @@ final class CoordinatorCommand extends ServerCommand {
                 joining == null
                     ? null
                     : new CoordinatorConfig.Joining(Checks.cellName(joining.cell), joining.first),
-                history.length));
+                history.length,
+                storeLease));
     return new Running(coordinator::stop, coordinator.stopped());
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.store.LeaseNote;
 import dev.tidemark.wire.WireOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotEvery the fewest log entries between two snapshots
  * @param joining null for a cluster on its own, and for the first cell
  * @param history how long the archive keeps every state. With zero it keeps only the latest.
+ * @param storeLease how long it acknowledges changes after a look in the store
  */
 public record CoordinatorConfig(
     String id,
@@ -31,7 +33,8 @@ public record CoordinatorConfig(
     int snapshotEvery,
     WireOptions wire,
     @Nullable Joining joining,
-    Duration history) {
+    Duration history,
+    Duration storeLease) {
 
   /**
    * Makes the group one more cell of a service.
@@ -49,6 +52,9 @@ public record CoordinatorConfig(
 
   public static final int DEFAULT_SNAPSHOT_EVERY = 20_000;
 
+  /** The archive of a sound group lags by up to a second, which must not end the lease. */
+  private static final Duration SHORTEST_LEASE = Duration.ofSeconds(3);
+
   public CoordinatorConfig {
     members = List.copyOf(members);
     if (!Set.of(1, 3, 5).contains(members.size())) {
@@ -65,6 +71,36 @@ public record CoordinatorConfig(
     if (snapshotEvery < 1) {
       throw new IllegalArgumentException("snapshots must be at least one entry apart");
     }
+    if (storeLease.compareTo(SHORTEST_LEASE) < 0) {
+      throw new IllegalArgumentException(
+          "--store-lease must be at least " + SHORTEST_LEASE.toSeconds() + "s");
+    }
+  }
+
+  /** One that acknowledges changes as it does by default. */
+  public CoordinatorConfig(
+      String id,
+      List<Member> members,
+      Path directory,
+      @Nullable String listen,
+      @Nullable String admin,
+      PlannerSettings planner,
+      int snapshotEvery,
+      WireOptions wire,
+      @Nullable Joining joining,
+      Duration history) {
+    this(
+        id,
+        members,
+        directory,
+        listen,
+        admin,
+        planner,
+        snapshotEvery,
+        wire,
+        joining,
+        history,
+        LeaseNote.DEFAULT);
   }
 
   /** A coordinator with every default. */

@@ -11,6 +11,7 @@ import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.cells.Eviction;
 import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.cells.SleepDetector;
+import dev.tidemark.coordinator.cells.StoreLease;
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.disk.MarkFile;
@@ -37,6 +38,7 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.LeaseNote;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Closer;
@@ -59,6 +61,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,10 +77,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Reach reach = new Reach();
 
   private final PeerServer peers = new PeerServer(new Peers());
-  private final Eviction eviction =
-      new Eviction(
-          this::exchangeNotes, this::hasStore, this::hasRestartedAlone, SleepDetector.CLOCKS);
-  private final CellFence fence = new CellFence(this::leadingTerm, SleepDetector.CLOCKS, eviction);
+  private final Eviction eviction;
+  private final CellFence fence;
+  private final Acknowledgements acknowledgements;
   private final CatalogReplica replica = new CatalogReplica(this::announce);
   private final CoordinatorMetrics metrics = new CoordinatorMetrics();
   private final CellFlags flags;
@@ -122,6 +124,23 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private CoordinatorProcess(CoordinatorConfig config) throws IOException {
+    // It may take as much heap as the tails, which last about as long without the store.
+    var unarchived = new UnarchivedLog(config.planner().tailBytes(), System::currentTimeMillis);
+    var lease =
+        new StoreLease(
+            peers::exchangeNotes,
+            new LeaseNote(config.id(), config.storeLease()),
+            SleepDetector.CLOCKS,
+            unarchived::lagMs);
+    eviction =
+        new Eviction(
+            this::exchangeNotes,
+            lease,
+            this::hasStore,
+            this::hasRestartedAlone,
+            SleepDetector.CLOCKS);
+    fence = new CellFence(this::leadingTerm, SleepDetector.CLOCKS, eviction);
+    acknowledgements = new Acknowledgements(eviction::whyNoLease);
     flags = new CellFlags(config.joining());
     isLaterCell = config.joining() != null;
     // Until its catalog says so too, a later cell must not pass for a cluster on its own.
@@ -149,9 +168,7 @@ public final class CoordinatorProcess implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
         wire.advertise(roster.self().address());
-        replica.watchLevel(wire::learnLevel);
-        // It may take as much heap as the tails, which last about as long without the store.
-        var unarchived = new UnarchivedLog(config.planner().tailBytes(), System::currentTimeMillis);
+        replica.watchLevel(((IntConsumer) lease::learnLevel).andThen(wire::learnLevel));
         replica.archiveThrough(unarchived);
         health = new HealthReports(wire, peers, roster::others);
         log =
@@ -219,6 +236,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     inbox::call,
                     firstLevel::heardFirstCell));
         wire.health().require(fence::whyObsolete).warn(heartbeat::warning).warn(eviction::obstacle);
+        wire.health().warn(() -> eviction.leaseWarning().filter(_ -> leadingTerm() > 0));
         listen(config, heartbeat);
       } catch (IOException | RuntimeException e) {
         close();
@@ -479,6 +497,11 @@ public final class CoordinatorProcess implements AutoCloseable {
       return !isHeldBack() && fence.whyObsolete().isEmpty();
     }
 
+    @Override
+    public boolean isWindingUp() {
+      return !failed && eviction.isWindingUp();
+    }
+
     private boolean isHeldBack() {
       return failed || eviction.obstacle().isPresent();
     }
@@ -558,7 +581,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       if (Call.unguarded(call) instanceof Call.Create && leadingTerm() > 0) {
         firstLevel.beforeCreate();
       }
-      CompletableFuture<R> answer = router.answer(call);
+      CompletableFuture<R> answer = acknowledgements.guard(call, () -> router.answer(call));
       var _ = answer.whenComplete((_, failure) -> metrics.answered(call, failure, arrivedAt));
       return answer;
     }

@@ -54,6 +54,11 @@ public final class Archiver implements KeptStates {
     /** Whether it may act for its cluster, leading or not. An evicted or replaced one may not. */
     boolean mayAct();
 
+    /** Whether a restore has evicted it, and is still waiting to read the archive. */
+    default boolean isWindingUp() {
+      return false;
+    }
+
     /** Answers {@code Call.OldestUpload}. It throws unless this member led after the call began. */
     long confirmLead();
 
@@ -114,6 +119,10 @@ public final class Archiver implements KeptStates {
 
   /** Writes the next part of the log, if one is due. */
   void ship() throws IOException {
+    Optional<ArchiveProgress> evicted = log.progress().filter(_ -> host.isWindingUp());
+    if (evicted.isPresent()) {
+      shipRest(evicted.get().generation()); // The restore then has all that was acknowledged.
+    }
     Optional<UnarchivedLog.Shipment> due =
         ownProgress()
             .filter(_ -> hasPassed(SHIP_EVERY_MS, shippedAtMs) || log.fillsAFile())

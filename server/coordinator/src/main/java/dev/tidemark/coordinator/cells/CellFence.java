@@ -135,6 +135,7 @@ public final class CellFence {
   private static boolean isNeededToMend(Call<?> call) {
     return call instanceof Call.Cluster
         || call instanceof Call.Replacing
+        || call instanceof Call.WhoIsReplaced
         || (call instanceof Call.Fence fence && fence.collection().isEmpty())
         || call instanceof Call.WhichStore
         || call instanceof Call.Restamp;

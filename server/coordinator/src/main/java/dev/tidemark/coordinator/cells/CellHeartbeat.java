@@ -51,6 +51,9 @@ public final class CellHeartbeat implements AutoCloseable {
   private static final Method<Boolean, Boolean> IS_SURE =
       Method.of(63, Boolean.class, Boolean.class);
 
+  /** Takes any value. Answers {@link Eviction#leaseLeftMs}. */
+  private static final Method<Boolean, Long> LEASE_LEFT = Method.of(64, Boolean.class, Long.class);
+
   private static final long TIMEOUT_MS = 1_000;
   private static final long JOIN_TIMEOUT_MS = 5_000;
 
@@ -70,6 +73,10 @@ public final class CellHeartbeat implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cell-heartbeat").factory());
+
+  private final ScheduledExecutorService leaseThread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("store-lease").factory());
 
   private final AtomicReference<CompletableFuture<Boolean>> nextBeat =
       new AtomicReference<>(new CompletableFuture<>());
@@ -105,11 +112,14 @@ public final class CellHeartbeat implements AutoCloseable {
         Periodic.schedule(
             wire.linkLoop(), eviction::wakings, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
     var _ = Periodic.schedule(thread, this::tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+    var _ =
+        Periodic.schedule(leaseThread, this::lookInStore, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
   }
 
   public Handlers addTo(Handlers handlers) {
     return Vouching.addTo(handlers, roster::group, planner, fence)
         .serve(IS_SURE, (_, _) -> CompletableFuture.completedFuture(eviction.isSure()))
+        .serve(LEASE_LEFT, (_, _) -> CompletableFuture.completedFuture(eviction.leaseLeftMs()))
         .serve(AWAIT_BEAT, (_, _) -> nextBeat.get().copy())
         .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()));
   }
@@ -119,7 +129,8 @@ public final class CellHeartbeat implements AutoCloseable {
     return peer.contains(FirstCell.SEPARATOR);
   }
 
-  private void tick() {
+  /** It has its own thread, since a beat can wait for seconds and the lease must not. */
+  private void lookInStore() {
     if (roster.hasFounded()) {
       eviction.founded();
     }
@@ -127,8 +138,12 @@ public final class CellHeartbeat implements AutoCloseable {
       eviction.tick(roster.group(), roster.members(), wire.nowMs());
       for (Member member : roster.others()) {
         eviction.askIfUnsure(() -> wire.call(member.address(), IS_SURE, true, TIMEOUT_MS));
+        eviction.borrowLeaseIfNone(() -> wire.call(member.address(), LEASE_LEFT, true, TIMEOUT_MS));
       }
     }
+  }
+
+  private void tick() {
     if (fence.hasReplaced(roster.group())) {
       fence.retire();
     } else if (leading && fence.whyRetired().isPresent()) {
@@ -327,5 +342,6 @@ public final class CellHeartbeat implements AutoCloseable {
   public void close() {
     thread.execute(this::hangUp);
     thread.shutdown();
+    leaseThread.shutdown();
   }
 }

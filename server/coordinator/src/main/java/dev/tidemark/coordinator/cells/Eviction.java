@@ -5,6 +5,7 @@ import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.LeaseNote;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
@@ -23,13 +24,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops a cluster whose store a restore has given to another. Small writes need no store, so it
- * would otherwise go on acknowledging them (EvictedClusterTest).
+ * would otherwise go on acknowledging them until its {@link StoreLease} ends (EvictedClusterTest).
  *
  * <p>The restore leaves a note where a group that has restarted looks before it does anything. A
  * lone coordinator is made to look too, and one that runs looks every few seconds. A place without
  * the cluster's mark has none of its notes, so a look at one does not count (EvictionTest).
  *
- * <p>Coordinators that were paused, and taken for gone, would acknowledge writes between waking and
+ * <p>Coordinators that were paused, and taken for gone, would confirm searches between waking and
  * their next look (AssumedStoppedTest). So one that has started or slept is <em>unsure</em>, and
  * answers nothing until it has looked, or has heard from a member that is sure. Only a group that
  * has slept as a whole thus needs the store. Knowing of no store makes nobody sure but a founder,
@@ -54,6 +55,7 @@ public final class Eviction implements Witness {
   }
 
   private final Witness store;
+  private final StoreLease lease;
   private final BooleanSupplier hasStore;
   private final BooleanSupplier mustLookFirst;
   private final SleepDetector sleep;
@@ -69,6 +71,7 @@ public final class Eviction implements Witness {
 
   // Confined to the thread that calls tick.
   private CompletableFuture<?> look = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> recording = CompletableFuture.completedFuture(null);
   private long dueMs;
 
   /**
@@ -79,11 +82,13 @@ public final class Eviction implements Witness {
    */
   public Eviction(
       Witness store,
+      StoreLease lease,
       BooleanSupplier hasStore,
       BooleanSupplier mustLookFirst,
       List<LongSupplier> clocks) {
     this.sleep = new SleepDetector(clocks, SLEEP_MS);
     this.store = store;
+    this.lease = lease;
     this.hasStore = hasStore;
     this.mustLookFirst = mustLookFirst;
   }
@@ -105,7 +110,9 @@ public final class Eviction implements Witness {
               if (all.contains(Tenancy.MARKED)) {
                 becomeSure(asked);
               }
-              return all.stream().filter(note -> !note.equals(Tenancy.MARKED)).toList();
+              return all.stream()
+                  .filter(note -> !note.equals(Tenancy.MARKED) && LeaseNote.parse(note).isEmpty())
+                  .toList();
             });
   }
 
@@ -122,23 +129,62 @@ public final class Eviction implements Witness {
 
   /**
    * Looks in the store if that is due, without waiting. It also puts replacements on record again,
-   * since a new member cannot tell whether its own note reached the right place. That takes
-   * listings, so once it has worked it is repeated only now and then.
+   * since a new member cannot tell whether its own note reached the right place. That can take
+   * listings, so the lease never waits for it, and once it has worked it is repeated only now and
+   * then.
    */
   void tick(long group, List<Member> members, long nowMs) {
     boolean marked = hasStore.getAsBoolean(); // Asking saves the news.
-    if (evicted || !look.isDone() || (nowMs < dueMs && !isHeld() && (isSure() || !marked))) {
+    lease.tick(marked);
+    boolean isUrgent = isHeld() || (marked && (!isSure() || lease.isRunningOut()));
+    if (evicted || (nowMs < dueMs && !isUrgent)) {
       return;
     }
-    dueMs = nowMs + ObjectStore.CLAIM_PERIOD.toMillis();
     Recorded last = recorded;
-    if (isSure() && last != null && last.stillHolds(members, nowMs)) {
-      look = store.exchange(group, List.of(Tenancy.IS_EVICTED)).thenAccept(this::requireNotEvicted);
-    } else {
-      look =
+    if (recording.isDone() && (last == null || !last.stillHolds(members, nowMs))) {
+      recording =
           consult(group, members)
               .thenRun(() -> recorded = marked ? new Recorded(members, nowMs) : null);
     }
+    if (look.isDone()) {
+      dueMs = nowMs + lease.periodMs();
+      long asked = wakings();
+      look = marked ? lease.renew(group).thenAccept(found -> learn(found, asked)) : look;
+    }
+  }
+
+  private void learn(List<String> found, long askedAfterWakings) {
+    requireNotEvicted(found);
+    if (found.contains(Tenancy.MARKED)) {
+      becomeSure(askedAfterWakings);
+    }
+  }
+
+  /** While it has no lease, asks another member for what is left of that one's. */
+  void borrowLeaseIfNone(Supplier<CompletableFuture<Long>> member) {
+    if (!evicted && !lease.isHeld() && hasStore.getAsBoolean()) {
+      lease.borrow(member);
+    }
+  }
+
+  /** What another member may borrow. */
+  long leaseLeftMs() {
+    return evicted ? 0 : lease.recordedLeftMs();
+  }
+
+  /** Whether it is evicted by a restore that has yet to read the archive. */
+  public boolean isWindingUp() {
+    return evicted && lease.recordedLeftMs() > 0;
+  }
+
+  /** Why no change may be acknowledged. A cluster needs no lease until it has marked a store. */
+  public Optional<String> whyNoLease() {
+    return lease.obstacle().filter(_ -> hasStore.getAsBoolean()).map(why -> obstacle().orElse(why));
+  }
+
+  /** For the leader's status. */
+  public Optional<String> leaseWarning() {
+    return lease.warning().filter(_ -> hasStore.getAsBoolean() && obstacle().isEmpty());
   }
 
   /**

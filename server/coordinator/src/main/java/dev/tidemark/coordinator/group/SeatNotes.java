@@ -43,9 +43,6 @@ public final class SeatNotes implements Witness {
   /** The reply may leave out the replacements that {@code notes} supersede. */
   @Override
   public CompletableFuture<List<String>> exchange(long group, List<String> notes) {
-    if (notes.contains(Tenancy.IS_EVICTED)) {
-      return store.exchange(group, notes);
-    }
     List<Member> known = membersIn(notes);
     List<Member> holders = known.stream().filter(each -> !isReplaced(each, known)).toList();
     List<String> seated = names(SEATED, holders);

@@ -29,7 +29,8 @@ class CellFenceTest {
       new CellFence(
           () -> term,
           List.of(() -> steadyMs, () -> wallMs),
-          new Eviction((_, _) -> new CompletableFuture<>(), () -> false, () -> false, List.of()));
+          EvictionTest.evictionOf(
+              (_, _) -> new CompletableFuture<>(), () -> false, () -> false, List.of()));
 
   @BeforeEach
   void join() {
@@ -130,7 +131,7 @@ class CellFenceTest {
     assertThat(fence.whyObsolete()).get().asString().contains("in this first cell's place");
 
     var notes = new CompletableFuture<List<String>>();
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true, List.of());
+    var eviction = EvictionTest.evictionOf((_, _) -> notes, () -> true, () -> true, List.of());
     var lone = new CellFence(() -> term, List.of(), eviction);
     eviction.tick(7, List.of(), 0);
     assertThat(lone.whyObsolete()).isEmpty();
@@ -189,7 +190,7 @@ class CellFenceTest {
   @Test
   void noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore() {
     var notes = new CompletableFuture<List<String>>();
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true, List.of());
+    var eviction = EvictionTest.evictionOf((_, _) -> notes, () -> true, () -> true, List.of());
     var lone = new CellFence(() -> term, List.of(), eviction);
     var command = new ToPeer.Open(Session.NONE, 1);
     eviction.tick(7, List.of(), 0);

@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.LeaseNote;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,9 +16,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
-class EvictionTest {
+public class EvictionTest {
   private static final CompletableFuture<List<String>> DOWN = failedFuture(new IOException());
 
   private static final CompletableFuture<Boolean> UNKNOWN_QUESTION =
@@ -24,9 +28,17 @@ class EvictionTest {
 
   private CompletableFuture<List<String>> notes = DOWN;
 
+  /** Its lease has a clock that stands still, and so never ends. */
+  public static Eviction evictionOf(
+      Witness store, BooleanSupplier hasStore, BooleanSupplier isHeld, List<LongSupplier> clocks) {
+    var lease =
+        new StoreLease(store, new LeaseNote("c1", LeaseNote.DEFAULT), List.of(() -> 0), () -> 0);
+    return new Eviction(store, lease, hasStore, isHeld, clocks);
+  }
+
   @Test
   void aRunningClusterGoesOnWithoutItsStoreButNotOnceThatIsAnothers() {
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> notes, () -> true, () -> false, List.of());
     notes = completedFuture(List.of(Tenancy.MARKED));
     eviction.tick(7, List.of(), 0);
     notes = DOWN;
@@ -43,9 +55,11 @@ class EvictionTest {
   void itListsTheNotesOnlyUntilItsMembersAreOnRecordAndThenRarely() {
     var sent = new ArrayList<List<String>>();
     var eviction =
-        new Eviction(
+        evictionOf(
             (_, added) -> {
-              sent.add(added);
+              if (!added.contains(Tenancy.FIND_ONLY)) {
+                sent.add(added);
+              }
               return notes;
             },
             () -> true,
@@ -53,7 +67,6 @@ class EvictionTest {
             List.of());
     List<Member> replaced = List.of(new Member("c1", "a:1", 1));
     List<String> record = List.of("1 c1=a:1");
-    List<String> question = List.of(Tenancy.IS_EVICTED);
 
     eviction.tick(7, List.of(), 0);
     notes = completedFuture(List.of(Tenancy.MARKED));
@@ -65,14 +78,13 @@ class EvictionTest {
     notes = completedFuture(List.of(Tenancy.EVICTED));
     eviction.tick(7, replaced, 410_000);
 
-    assertThat(sent)
-        .isEqualTo(List.of(List.of(), List.of(), question, record, question, record, question));
+    assertThat(sent).isEqualTo(List.of(List.of(), List.of(), record, record));
     assertThat(eviction.obstacle()).isPresent();
   }
 
   @Test
   void aLoneCoordinatorThatHasRestartedLooksBeforeItAnswers() {
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true, List.of());
+    var eviction = evictionOf((_, _) -> notes, () -> true, () -> true, List.of());
     eviction.tick(7, List.of(), 0);
     assertThat(eviction.obstacle()).isPresent();
 
@@ -85,19 +97,17 @@ class EvictionTest {
   void aBareMountPointDoesNotSayThatNoMemberWasReplacedUnlessThereIsNoStoreYet() {
     notes = completedFuture(List.of());
     assertThat(
-            new Eviction((_, _) -> notes, () -> false, () -> false, List.of())
-                .exchange(7, List.of()))
+            evictionOf((_, _) -> notes, () -> false, () -> false, List.of()).exchange(7, List.of()))
         .isCompletedWithValue(List.of());
     assertThat(
-            new Eviction((_, _) -> notes, () -> true, () -> false, List.of())
-                .exchange(7, List.of()))
+            evictionOf((_, _) -> notes, () -> true, () -> false, List.of()).exchange(7, List.of()))
         .isCompletedExceptionally();
   }
 
   @Test
   void oneThatHasSleptAnswersOnlyAfterALookThatBeganSince() {
     var clock = new AtomicLong();
-    var eviction = new Eviction((_, _) -> notes, () -> true, () -> false, List.of(clock::get));
+    var eviction = evictionOf((_, _) -> notes, () -> true, () -> false, List.of(clock::get));
     notes = new CompletableFuture<>();
     eviction.tick(7, List.of(), 0);
     clock.addAndGet(Eviction.SLEEP_MS);
@@ -113,7 +123,7 @@ class EvictionTest {
 
   @Test
   void oneThatIsUpgradedDuringAStoreOutageAnswersThoughTheOthersDoNotKnowTheQuestion() {
-    var eviction = new Eviction((_, _) -> DOWN, () -> true, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> DOWN, () -> true, () -> false, List.of());
     eviction.tick(7, List.of(), 0);
     eviction.askIfUnsure(() -> UNKNOWN_QUESTION);
     assertThat(eviction.obstacle()).as("an upgraded member's obstacle").isEmpty();
@@ -122,7 +132,7 @@ class EvictionTest {
   @Test
   void aSilentMemberVouchesForNobodyAndAnOldOneForNobodyWhoHasSlept() {
     var clock = new AtomicLong();
-    var eviction = new Eviction((_, _) -> DOWN, () -> true, () -> false, List.of(clock::get));
+    var eviction = evictionOf((_, _) -> DOWN, () -> true, () -> false, List.of(clock::get));
     eviction.askIfUnsure(() -> failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, "down")));
     assertThat(eviction.obstacle()).isPresent();
 
@@ -134,7 +144,7 @@ class EvictionTest {
   @Test
   void oneOnAnEmptyDirectoryIsNotSureBeforeItHasSeenTheMarkedStore() {
     var hasCaughtUp = new AtomicBoolean();
-    var eviction = new Eviction((_, _) -> notes, hasCaughtUp::get, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> notes, hasCaughtUp::get, () -> false, List.of());
     eviction.tick(7, List.of(), 0);
     notes = completedFuture(List.of()); // A bare mount point.
     eviction.tick(7, List.of(), 10_000);
@@ -150,7 +160,7 @@ class EvictionTest {
   @Test
   void aFounderIsSureUntilItSleeps() {
     var clock = new AtomicLong();
-    var eviction = new Eviction((_, _) -> DOWN, () -> false, () -> false, List.of(clock::get));
+    var eviction = evictionOf((_, _) -> DOWN, () -> false, () -> false, List.of(clock::get));
     eviction.founded();
     assertThat(eviction.isSure()).isTrue();
 
@@ -162,7 +172,7 @@ class EvictionTest {
 
   @Test
   void withoutTheStoreItTakesTheWordOfAMemberThatIsSure() {
-    var eviction = new Eviction((_, _) -> DOWN, () -> true, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> DOWN, () -> true, () -> false, List.of());
     eviction.tick(7, List.of(), 0);
     eviction.askIfUnsure(() -> completedFuture(false));
     assertThat(eviction.obstacle()).isPresent();

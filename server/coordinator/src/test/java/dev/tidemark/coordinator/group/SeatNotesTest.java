@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.coordinator.cells.Eviction;
+import dev.tidemark.coordinator.cells.EvictionTest;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
@@ -106,7 +106,7 @@ class SeatNotesTest {
 
   private List<Member> consult(Member... replacements) {
     var notes = new SeatNotes(this::exchange, FOUNDERS, () -> blank);
-    return new Eviction(notes, () -> true, () -> false, List.of())
+    return EvictionTest.evictionOf(notes, () -> true, () -> false, List.of())
         .consult(GROUP, List.of(replacements))
         .join();
   }

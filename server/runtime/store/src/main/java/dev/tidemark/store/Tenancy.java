@@ -30,7 +30,7 @@ public final class Tenancy {
   /** Not saved, but given with the notes of a group that has its mark in that place. */
   public static final String MARKED = "marked";
 
-  /** Not saved, but sent in place of notes, to ask only whether the group is {@link #EVICTED}. */
+  /** Not saved, but sent by release 0.6.0, to ask only whether the group is {@link #EVICTED}. */
   public static final String IS_EVICTED = "evicted?";
 
   /**
@@ -41,6 +41,9 @@ public final class Tenancy {
 
   /** Not saved, but sent with notes to ask which of them a place with the mark has. */
   public static final String FIND_ONLY = "find-only";
+
+  /** Not saved, but sent with notes that a place with the mark is to lose. From feature level 3. */
+  public static final String REMOVE_ONLY = "remove-only";
 
   private static final Logger LOG = LoggerFactory.getLogger(Tenancy.class);
 
@@ -170,7 +173,7 @@ public final class Tenancy {
     }
   }
 
-  private boolean isEvicted(long group) throws IOException {
+  public boolean isEvicted(long group) throws IOException {
     return anywhere.has(prefix(GROUPS, group) + EVICTED);
   }
 
@@ -195,8 +198,16 @@ public final class Tenancy {
       reply = marked ? find(group, named) : List.of();
     } else if (named.remove(ADD_ONLY)) {
       reply = marked ? addUntilRefused(place, group, named) : List.of();
+    } else if (named.remove(REMOVE_ONLY)) {
+      if (marked) {
+        tidy(place, named.stream().map(note -> key(prefix(GROUPS, group), note)).toList());
+      }
+      reply = List.of();
     } else {
       reply = listAndAdd(place, group, marked ? notes : withoutGenerations(notes));
+    }
+    if (marked && own.isMountable() && isEvicted(group)) {
+      return List.of(EVICTED); // The volume was mounted only after the first look.
     }
     // A volume may have been unmounted meanwhile, and a bare mount point lacks every note.
     return marked && (!own.isMountable() || marks.hasMark(group)) ? with(MARKED, reply) : reply;

@@ -1,0 +1,63 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Role;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.Tenancy;
+import dev.tidemark.wire.FaultPlan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A group acknowledges rows only under its lease from the store. */
+@Tag("slow")
+class LeaseTest {
+  private static final String SHOP = "/v1/collections/shop";
+  private static final String SPARE = "/v1/collections/spare";
+  private static final FaultPlan NO_STORE =
+      new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of());
+
+  @Test
+  void aLongOutageStopsWritesButNotSearchesOrDrops() throws IOException {
+    try (LocalCluster cluster =
+            Clusters.named("lease")
+                .nodes(1)
+                .faultHooks(true)
+                .arguments(Role.COORDINATOR, "--store-lease=4s")
+                .start();
+        ObjectStore store = ObjectStore.open(cluster.dir().resolve("store").toString())) {
+      var http = new Http(cluster.url());
+      http.put(SHOP, "{\"fields\": {}}").ok();
+      http.put(SPARE, "{\"fields\": {}}").ok();
+      long change = http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok().get("change").asLong();
+      String search = "{\"min_change\": %d}".formatted(change);
+      http.post(SHOP + "/search", search).ok();
+      Tenancy tenancy = store.tenancy();
+      assertThat(tenancy.lease(tenancy.marked().getFirst())).contains(Duration.ofSeconds(4));
+
+      setStoreFaults(cluster, NO_STORE);
+      Eventually.holds(
+          () -> assertThat(http.get("/v1/cluster").body()).contains("no lease from the store"));
+      Http.Reply refusal = http.post(SHOP + "/rows", "{\"id\": \"refused\"}");
+      assertThat(refusal.status()).isEqualTo(503);
+      assertThat(refusal.body()).contains("no lease from the store", "--store-lease");
+      assertThat(http.post(SHOP + "/search", "{}").ok().get("total").asLong()).isEqualTo(1);
+      http.call("DELETE", SPARE, "").ok();
+
+      setStoreFaults(cluster, FaultPlan.NONE);
+      Eventually.holds(() -> http.post(SHOP + "/rows", "{\"id\": \"b\"}").ok());
+    }
+  }
+
+  private static void setStoreFaults(LocalCluster cluster, FaultPlan plan) {
+    for (LocalProcess process : cluster.processes()) {
+      process.setFaults(plan);
+    }
+  }
+}
