@@ -8,10 +8,10 @@
 
 **Fix.** A draft that has been through a restore or forced start is refused if it has been written since its *first* break, which may be a restart.
 
-**Cost.** A restored catalog does not say which restarts were harmless. So a draft that was written on both sides of a majority's restart, and is later restored or forced, must be made again. A restart alone still costs a draft nothing.
+**Cost.** A restored catalog does not say which restarts were harmless. So a draft that was written on both sides of a majority's restart, and is later restored or forced, must be made again.
 
 **Test.** `BegunBeforeABreakTest.aLaterBreakDoesNotHideThatADraftWasFilledOnBothSides`, which fails without the fix.
 
 **A second fix.** A group used to answer until it had compared its log with the archive, and could publish such a draft meanwhile. It now [compares first, and catches up](../catching-up-from-the-archive.md). `CoordinatorGroupTest.aGroupOnOlderDisksCatchesUpFromTheArchiveBeforeItAnswers` shows it.
 
-**What is open** is [RESTORE-7](RESTORE-7.md)'s limit, where the archive has nothing that the disks lack. `import` checks its own batches. `BegunBeforeABreakTest.aDraftWithAHoleIsNotPublishedBeforeTheOlderDisksAreNoticed` is expected to fail.
+**The last fix.** Older disks that the archive could not show still let such a draft through. Any restart of a majority now counts, [with or without a later restore](RESTORE-7.md). `BegunBeforeABreakTest.aDraftThatWasFilledOnBothSidesIsNotPublished` fails on older disks without that.

@@ -129,7 +129,7 @@ final class SimDriver {
         case Action.Read read -> repeat(outcome -> reads().read(read, outcome), this::end);
         case Action.AwaitLost lost ->
             repeat(outcome -> reads().await(lost.change(), outcome), this::end);
-        case Action.DeleteWhere _, Action.Backup _, Action.Restore _ ->
+        case Action.DeleteWhere _, Action.Backup _, Action.Restore _, Action.Restart _ ->
             throw new AssertionError(request);
       }
     }

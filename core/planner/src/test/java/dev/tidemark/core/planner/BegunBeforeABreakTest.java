@@ -3,7 +3,6 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
@@ -16,7 +15,6 @@ import dev.tidemark.core.catalog.history.SavedCollection;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -232,7 +230,7 @@ class BegunBeforeABreakTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource
   void aDraftThatWasFilledOnBothSidesIsNotPublished(Break kind) {
     loseABatchOfADraft(kind, true);
     rig.write(DRAFT, 1_000);
@@ -240,7 +238,7 @@ class BegunBeforeABreakTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource
   void oneThatIsAsItCameBackIsPublishedOnceItIsChecked(Break kind) {
     loseABatchOfADraft(kind, true);
     rig.write("shop", 1_000);
@@ -249,7 +247,7 @@ class BegunBeforeABreakTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "OLD_DISKS", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource
   void aMoveOfItsCollectionBeforeItBeganIsNoBreakOfADraft(Break kind) {
     restoreAlone("shop", Restore.base(NOW_MS - 60_000));
     loseABatchOfADraft(kind, true);
@@ -260,15 +258,25 @@ class BegunBeforeABreakTest {
 
   @ParameterizedTest
   @EnumSource
-  void aDraftFromAfterABreakOutlivesARestart(Break kind) {
+  void aDraftFromAfterABreakOutlivesAChangeOfLeader(Break kind) {
     goBack(kind, rig.log.image());
     beginDraft(true);
-    var restarted = new Catalog(rig.log.image());
-    restarted.apply(Breaks.skip(rig.log.image(), NOW_MS + 1_000));
-    lead(restarted);
+    lead(new Catalog(rig.log.image()));
 
     rig.write(DRAFT, 1_000);
     assertThat(await(publish(null)).change()).isGreaterThan(BASE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDraftThatHasLostAllItsBatchesIsNotFilledFurther(Break kind) {
+    await(guarded(new Call.CreateDraft("shop", DRAFT, null, false, false)));
+    CatalogImage empty = rig.log.image();
+    rig.write(DRAFT, 1_000);
+    goBack(kind, empty);
+
+    rig.write(DRAFT, 1_000);
+    assertConflict(publish(rig.status(DRAFT).saved()), "written since");
   }
 
   @ParameterizedTest
@@ -279,16 +287,6 @@ class BegunBeforeABreakTest {
     assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
   }
 
-  @Test
-  @KnownBug(id = "RESTORE-7", fails = "the publish of a draft that lacks a batch")
-  void aDraftThatLostABatchOnOlderDisksIsNotPublishedUnchecked() {
-    loseABatchOfADraft(Break.OLD_DISKS, true);
-    assertThat(catchThrowable(() -> await(publish(null))))
-        .as("the publish of a draft that lacks a batch")
-        .hasMessageContaining("expect_saved");
-  }
-
-  /** A group takes writes for a moment before it notices its older disks, and forces a break. */
   @ParameterizedTest
   @EnumSource
   void aLaterBreakDoesNotHideThatADraftWasFilledOnBothSides(Break first) {
@@ -296,7 +294,7 @@ class BegunBeforeABreakTest {
     rig.write(DRAFT, 1_000);
     long last = rig.status(DRAFT).saved();
     CatalogImage withHole = rig.log.image();
-    for (Break second : List.of(Break.BACKUP, Break.ARCHIVE, Break.FORCED)) {
+    for (Break second : List.of(Break.BACKUP, Break.ARCHIVE, Break.FORCED, Break.OLD_DISKS)) {
       goBack(second, withHole, NOW_MS + 1_000);
       assertConflict(publish(last), "written since");
     }
@@ -309,16 +307,6 @@ class BegunBeforeABreakTest {
     rig.write("shop", 1_000);
     goBack(Break.FORCED, rig.log.image(), NOW_MS + 1_000);
     assertThat(await(publish(rig.status(DRAFT).saved())).change()).isGreaterThan(BASE);
-  }
-
-  @Test
-  @KnownBug(id = "RESTORE-20", fails = "the publish of a draft with a hole")
-  void aDraftWithAHoleIsNotPublishedBeforeTheOlderDisksAreNoticed() {
-    loseABatchOfADraft(Break.OLD_DISKS, true);
-    rig.write(DRAFT, 1_000);
-    assertThat(catchThrowable(() -> await(publish(rig.status(DRAFT).saved()))))
-        .as("the publish of a draft with a hole")
-        .isNotNull();
   }
 
   private void restoreAlone(String name, long base) {

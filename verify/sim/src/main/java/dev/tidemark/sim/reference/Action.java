@@ -127,6 +127,9 @@ public sealed interface Action {
   /** The cluster is replaced by a new one, which is restored from the last backup. */
   record Restore() implements Action {}
 
+  /** Every coordinator restarts, which is a break for the drafts that are open. */
+  record Restart() implements Action {}
+
   /** Searches with the {@code min_change} of a write that a restore has lost. */
   record AwaitLost(long change) implements Action {}
 

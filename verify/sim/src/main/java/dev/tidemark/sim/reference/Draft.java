@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin the collection's table when it began
  * @param log in the order in which they apply
  * @param overtaken whether the collection has acknowledged a call that left its table as it was
- * @param restored whether it has been through a restore or a forced start
+ * @param restored whether it has been through a restore, a forced start or a full restart
  */
 record Draft(
     Action.CreateDraft made, Table origin, List<Entry> log, boolean overtaken, boolean restored) {

@@ -53,6 +53,9 @@ final class Reference {
     if (saved != null) {
       return new Reference(saved, event, selected, tried).keyed();
     }
+    if (event.action() instanceof Action.Restart) {
+      return List.of(new Outcome(DONE, null));
+    }
     var outcomes = new ArrayList<Outcome>();
     outcomes.add(
         event.action() instanceof Action.Create create
@@ -168,6 +171,7 @@ final class Reference {
         yield kept == null ? only(NOT_FOUND) : List.of(done(saved.switched(kept, event)));
       }
       case Action.AwaitLost _ -> only(CONFLICT);
+      case Action.Restart _ -> List.of(done(saved.restored()));
       case Action.Read _ when !request.isLive() && draft().mayBeStuck() ->
           List.of(unchanged(DONE), unchanged(CONFLICT));
       case Action.Read _, Action.Backup _, Action.Restore _, Action.CreateDraft _ -> only(DONE);

@@ -76,8 +76,11 @@ public final class Trial {
     generator.beforeNight = true;
   }
 
-  /** Notes that over a day has passed, between two rounds. */
+  /** Notes that over a day has passed between two rounds, and that every process restarted. */
   public synchronized void nightPassed() {
+    Request restart = generator.request(LIVE, new Action.Restart());
+    sentAt.put(restart.number(), ++time);
+    record(restart, Reply.done(0), false);
     generator.nightPassed();
     generator.lateWrites().forEach(write -> alone.add(new Planned(LIVE, write)));
   }

@@ -117,7 +117,8 @@ final class HttpDriver {
         case Action.Rollback(String name) -> send("POST", "/rollback", "checkpoint", name);
         case Action.Read read -> new Reads(http, path, trial.isOpaque()).read(read);
         case Action.AwaitLost(long change) -> new Reads(http, path, trial.isOpaque()).await(change);
-        case Action.Backup _, Action.Restore _ -> throw new AssertionError("no user's call");
+        case Action.Backup _, Action.Restore _, Action.Restart _ ->
+            throw new AssertionError("no user's call");
       };
     }
 

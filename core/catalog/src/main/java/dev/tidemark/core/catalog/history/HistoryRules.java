@@ -62,28 +62,27 @@ public final class HistoryRules {
   }
 
   /**
-   * Whoever fills a draft may not know that a restore has taken one of its batches, and its publish
-   * would delete those rows from the collection. So such a draft is published only as the restore
-   * left it, and only by a caller who names that state.
+   * Whoever fills a draft may not know that a break has taken one of its batches, and its publish
+   * would delete those rows from the collection. A restart of a majority is such a break too, since
+   * older disks need not show. So such a draft is published only as its first break left it, and
+   * only by a caller who names that state.
    */
-  public static void requireWhole(Catalog catalog, CollectionState draft, @Nullable Long expected) {
+  public static void requireWhole(CollectionState draft, @Nullable Long expected) {
     if (expected != null && draft.spec().hasLost(expected)) {
       throw conflict(
           "the draft's write %d was lost in a restore or restart; make the draft again"
               .formatted(expected));
     }
-
-    long loss = Breaks.lastLoss(catalog, draft.spec());
-    String why =
-        "the draft began before a restore or forced start, which may have lost some of its writes";
-    // Any of its breaks may have taken a batch, even a restart whose older disks were noticed only
-    // later. A draft that was written between two of them would otherwise pass with that hole.
-    if (loss > 0 && Objects.requireNonNull(draft.draft()).lastOwn() > Breaks.first(draft)) {
-      throw conflict(
-          why
-              + ", and has been written since that or an earlier restore or restart; make the draft again");
+    long first = Breaks.first(draft);
+    if (first == 0) {
+      return;
     }
-    if (loss > 0 && expected == null) {
+    String why =
+        "the draft began before a restore or a restart of most coordinators, which may have lost some of its writes";
+    if (Objects.requireNonNull(draft.draft()).lastOwn() > first) {
+      throw conflict(why + ", and has been written since; make the draft again");
+    }
+    if (expected == null) {
       throw conflict(why + "; check it and give its saved as expect_saved, or make it again");
     }
   }

@@ -32,7 +32,7 @@ record PublishChecks(
     // What a publish carries over is no write of the draft's, although it gets a number there.
     long lastWrite = own.mirrors() ? newest : own.lastOwn();
     Long expected = call.expectSaved();
-    HistoryRules.requireWhole(catalog, state, expected);
+    HistoryRules.requireWhole(state, expected);
     if (expected != null && (expected < lastWrite || expected > newest)) {
       throw conflict("the draft's newest write is %d, and not %d".formatted(lastWrite, expected));
     }

@@ -21,10 +21,10 @@ final class RefusalCheck {
   private final Findings findings;
   private final List<Outage> outages;
 
-  private final List<Event.Forced> forces;
+  private final List<Event.Break> breaks;
   private final Set<String> onDemand;
 
-  /** By collection, how many of its drafts a forced start has cost. */
+  /** By collection, how many of its drafts a break has cost. */
   private final Map<String, Integer> lostDrafts = new HashMap<>();
 
   /** By path, when the first attempt was sent to make its latest draft. */
@@ -40,7 +40,7 @@ final class RefusalCheck {
         history.all(Event.OnDemand.class).stream()
             .map(Event.OnDemand::collection)
             .collect(Collectors.toSet());
-    this.forces = history.all(Event.Forced.class);
+    this.breaks = history.all(Event.Break.class);
   }
 
   void check() {
@@ -65,7 +65,7 @@ final class RefusalCheck {
         beginning.remove(draft);
       }
     }
-    if (!isCostOfAForce(operation)) {
+    if (!isCostOfABreak(operation)) {
       checkKind(operation.what(), operation.exchange());
     }
   }
@@ -75,19 +75,19 @@ final class RefusalCheck {
   }
 
   /**
-   * Each force may cost a collection the one draft that it had open, and only afterwards. No
-   * restart or failover may.
+   * Each break may cost a collection the one draft that it had open, and only afterwards. No
+   * restart of a minority may, and no failover.
    */
-  private boolean isCostOfAForce(Operation operation) {
+  private boolean isCostOfABreak(Operation operation) {
     Exchange exchange = operation.exchange();
-    return exchange.refusedAsBeforeAForce()
-        && forces.stream()
+    return exchange.refusedAsBeforeABreak()
+        && breaks.stream()
             .anyMatch(
-                force ->
-                    force.fromUs() < exchange.doneUs()
-                        && force.untilUs() > begunUs.getOrDefault(draftOf(operation), 0L))
+                each ->
+                    each.fromUs() < exchange.doneUs()
+                        && each.untilUs() > begunUs.getOrDefault(draftOf(operation), 0L))
         && lostDrafts.merge(operation.what().replaceFirst("/drafts/.*", ""), 1, Integer::sum)
-            <= forces.stream().filter(force -> force.fromUs() < exchange.doneUs()).count();
+            <= breaks.stream().filter(each -> each.fromUs() < exchange.doneUs()).count();
   }
 
   private void checkSearch(Search search) {

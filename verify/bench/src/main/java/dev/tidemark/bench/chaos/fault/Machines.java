@@ -56,6 +56,9 @@ final class Machines {
   /** The coordinators that lost their disk and have not been seen to catch up. */
   private final Set<LocalProcess> forgetful = new HashSet<>();
 
+  /** The coordinators that have been started again, and have not been seen to be ready since. */
+  private final Set<LocalProcess> restarted = new HashSet<>();
+
   Machines(LocalCluster cluster, Front front, Recorder recorder) {
     this.cluster = cluster;
     this.front = front;
@@ -225,7 +228,22 @@ final class Machines {
     }
   }
 
+  /** Notes the start of a coordinator that may make a majority of members that have restarted. */
+  private void noteStart(LocalProcess coordinator) {
+    List<LocalProcess> group = cluster.processes(coordinator.cell(), Role.COORDINATOR);
+    restarted.removeIf(it -> it.isAlive() && front.isReady(it.url().toString()));
+    restarted.add(coordinator);
+    if (group.stream().filter(it -> restarted.contains(it) || !it.isAlive()).count()
+        > group.size() / 2) {
+      long nowUs = recorder.nowUs();
+      recorder.record(new Event.MajorityRestarted(coordinator.id(), nowUs, nowUs));
+    }
+  }
+
   private void start(LocalProcess process) {
+    if (process.role() == Role.COORDINATOR) {
+      noteStart(process);
+    }
     process.start();
     if (state(process).pauses > 0) {
       process.pause();

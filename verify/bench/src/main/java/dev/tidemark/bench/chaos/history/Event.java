@@ -115,8 +115,18 @@ public sealed interface Event {
   /** A fault began or ended. */
   record Fault(long timeUs, String what, boolean begins) implements Event {}
 
+  /** What may cost the drafts that are open. */
+  sealed interface Break extends Event {
+    long fromUs();
+
+    long untilUs();
+  }
+
   /** An operator gave up a coordinator's disk, which forces the others to go on. */
-  record Forced(String process, long fromUs, long untilUs) implements Event {}
+  record Forced(String process, long fromUs, long untilUs) implements Break {}
+
+  /** A coordinator was started while most of its group had yet to get over a restart. */
+  record MajorityRestarted(String process, long fromUs, long untilUs) implements Break {}
 
   /** Every coordinator was down, and nothing else was wrong. */
   record Outage(long fromUs, long untilUs) implements Event {}

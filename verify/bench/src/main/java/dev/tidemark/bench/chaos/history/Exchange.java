@@ -29,10 +29,13 @@ public record Exchange(
     return status / 100 == 2;
   }
 
-  /** Whether a publish was refused because a forced start may have lost its draft's writes. */
-  public boolean refusedAsBeforeAForce() {
+  /**
+   * Whether a publish was refused because a restart or forced start may have lost its draft's
+   * writes.
+   */
+  public boolean refusedAsBeforeABreak() {
     return refusedAs("conflict")
-        && String.valueOf(error).contains("began before a restore or forced start");
+        && String.valueOf(error).contains("began before a restore or a restart");
   }
 
   public boolean refusedAs(String code) {

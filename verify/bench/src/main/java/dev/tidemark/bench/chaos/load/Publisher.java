@@ -185,7 +185,7 @@ final class Publisher {
       if (exchange.succeeded()) {
         return Optional.of(reply);
       }
-      if (exchange.refusedAsBeforeAForce()) {
+      if (exchange.refusedAsBeforeABreak()) {
         break;
       }
       Clock.sleep(Duration.ofMillis(random.nextInt(200)));

@@ -43,16 +43,22 @@ class SleepersAndRestoresTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, false", "55, true", "70, false"})
-  void aForceExcusesOnlyTheDraftThatWasOpen(long second, boolean excused) {
+  @CsvSource({
+    "true, 40, false", "true, 55, true", "true, 70, false",
+    "false, 40, false", "false, 55, true", "false, 70, false"
+  })
+  void aBreakExcusesOnlyTheDraftThatWasOpen(boolean forced, long second, boolean excused) {
     var story = new Story();
     String draft = "/v1/collections/shop/drafts/d";
-    String why = "conflict: it began before a restore or forced start";
+    String why = "conflict: it began before a restore or a restart";
     story.events.add(new Event.Operation("PUT " + draft, Story.ok(50)));
     story.events.add(
         new Event.Operation(
             "POST " + draft + "/publish", new Exchange("n1", us(60), us(61), 409, false, why)));
-    story.events.add(new Event.Forced("c1", us(second), us(second + 1)));
+    story.events.add(
+        forced
+            ? new Event.Forced("c1", us(second), us(second + 1))
+            : new Event.MajorityRestarted("c1", us(second), us(second)));
 
     assertThat(story.broken().isEmpty()).isEqualTo(excused);
   }
