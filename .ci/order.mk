@@ -9,14 +9,14 @@ ifeq ($(MAKECMDGOALS),)
 BUSY := lint simulated simulator
 simulator: build
 
-# Many clusters at once. These two share a copy of the checkout with `simulated`.
+# As many clusters at once as there are slots. These two share a copy of the checkout with `simulated`.
 clusters: $(BUSY)
 slow-clusters: clusters
 
 # Mostly waiting for elections. These two share another copy.
 slow-modules: modules
 
-# One small cluster at a time, from the checkout itself.
+# Small clusters, from the checkout itself.
 typescript: $(BUSY)
 python: typescript
 engines: python

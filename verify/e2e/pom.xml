@@ -30,6 +30,11 @@
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -37,7 +42,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One JVM, and so one cluster at a time, for every four cores. -->
+          <!-- One JVM for every four cores. In CI, ClusterSlots caps their clusters. -->
           <forkCount>0.25C</forkCount>
           <!-- The same order on every disk, and ChaosTest, the longest, is among the first. -->
           <runOrder>alphabetical</runOrder>

@@ -39,7 +39,7 @@ class ArchiveRestoreTest {
               List.of(
                   "--archive=" + cluster.dir().resolve("store"),
                   "--coordinators=" + cluster.process("c1").address()));
-      http.put(SHOP, "{\"shards\": 2, \"fields\": {}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 2, \"fields\": {}}").ok());
       write(http, "in a segment");
       compact(http);
       write(http, "in the tail");
@@ -85,7 +85,7 @@ class ArchiveRestoreTest {
       Path store = cluster.dir().resolve("store");
       String coordinator = "--coordinators=" + cluster.process("c1").address();
       var cli = new Cli(List.of("--archive=" + store, coordinator));
-      http.put(SHOP, "{\"fields\": {}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"fields\": {}}").ok());
       write(http, "first");
       awaitArchive(http);
       Path copy = copyArchive(cluster);

@@ -22,7 +22,7 @@ class BurstsTest {
   @ValueSource(booleans = {true, false})
   void everyWriteIsSavedOnce(boolean drafted) {
     path = "/v1/collections/bursts-" + drafted;
-    http.put(path, "{\"fields\": {\"rev\": \"long\"}}").ok();
+    SetUp.run(() -> http.put(path, "{\"fields\": {\"rev\": \"long\"}}").ok());
     if (drafted) {
       Revised.openDraft(http, path);
     }

@@ -91,10 +91,11 @@ class CellsTest {
 
   @Test
   void usageIsPagedThroughBothCells() {
-    create(inFirst, "used-a", SECOND).ok();
-    create(inFirst, "used-b", FIRST).ok();
-    create(inFirst, "used-c", SECOND).ok();
-    inFirst.post("/v1/collections/used-c/rows", "{\"id\": \"a\"}\n{\"id\": \"b\"}").ok();
+    SetUp.run(() -> create(inFirst, "used-a", SECOND).ok());
+    SetUp.run(() -> create(inFirst, "used-b", FIRST).ok());
+    SetUp.run(() -> create(inFirst, "used-c", SECOND).ok());
+    SetUp.run(
+        () -> inFirst.post("/v1/collections/used-c/rows", "{\"id\": \"a\"}\n{\"id\": \"b\"}").ok());
     inFirst.post("/v1/collections/used-c/search", "{}").ok();
 
     JsonNode page = inFirst.get("/v1/usage?prefix=used-&limit=2").ok();
@@ -180,7 +181,7 @@ class CellsTest {
 
   @Test
   void aPinnedCursorPagesThroughAnyNodeOfAnyCell() {
-    create(inSecond, "paged", FIRST).ok();
+    SetUp.run(() -> create(inSecond, "paged", FIRST).ok());
     write(inSecond, "paged", "a", "b", "c", "d");
     var ids = new ArrayList<String>();
     String cursor = "";
@@ -214,7 +215,7 @@ class CellsTest {
 
   @Test
   void aPipelineSubmitsThroughAForeignCellWhatItUploadedToTheCollectionsOwn() throws IOException {
-    create(inFirst, "piped", SECOND).ok();
+    SetUp.run(() -> create(inFirst, "piped", SECOND).ok());
     try (var client =
             TidemarkClient.builder(List.of(cluster.url().toString()))
                 .routeToEntries(false)
@@ -266,7 +267,7 @@ class CellsTest {
   @Order(Order.DEFAULT + 1)
   void knownNamesGoOnWithoutTheFirstCellsCoordinatorsEvenOnANodeThatStartsMeanwhile() {
     String seen = "{\"min_version\": " + search(inFirst, "old", "").ok().get("version") + "}";
-    create(inSecond, "late", SECOND).ok();
+    SetUp.run(() -> create(inSecond, "late", SECOND).ok());
     cluster.processes(FIRST, Role.COORDINATOR).forEach(LocalProcess::kill);
     cluster.process("cell2-n1").restart();
 

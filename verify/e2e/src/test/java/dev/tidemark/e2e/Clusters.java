@@ -46,7 +46,8 @@ final class Clusters {
   static synchronized LocalCluster shared() {
     if (shared == null) {
       shared = named("shared-" + ProcessHandle.current().pid()).start();
-      raiseNumbers(new Http(shared.url()));
+      var http = new Http(shared.url());
+      SetUp.run(() -> raiseNumbers(http));
     }
     return shared;
   }

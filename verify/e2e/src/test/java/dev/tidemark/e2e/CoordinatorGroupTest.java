@@ -206,7 +206,7 @@ class CoordinatorGroupTest {
     String collection = "/v1/collections/" + Writer.COLLECTION;
     String draft = collection + "/drafts/next";
     var http = new Http(cluster.url());
-    http.put(draft, "{\"from\": \"current\"}").ok();
+    SetUp.run(() -> http.put(draft, "{\"from\": \"current\"}").ok());
     List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
     group.forEach(LocalProcess::kill);
     group.forEach(member -> member.saveDisk(dir.resolve(member.id())));

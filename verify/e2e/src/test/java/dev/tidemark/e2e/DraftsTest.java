@@ -183,7 +183,7 @@ class DraftsTest {
   @Test
   void onlyWhatWasCheckedIsPublishedAndOnlyOnce() {
     String draft = PATH + "/drafts/next";
-    http.put(draft, "{\"from\": \"current\"}").ok();
+    SetUp.run(() -> http.put(draft, "{\"from\": \"current\"}").ok());
     assertThat(http.put(draft, "{\"from\": \"empty\"}").status()).isEqualTo(409);
     assertThat(http.post(draft + "/search", "{}").ok().get("total").asInt()).isEqualTo(ROWS);
     long checked = client.write(DRAFT, new Batch().delete("r0"));

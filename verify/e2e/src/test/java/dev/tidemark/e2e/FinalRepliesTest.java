@@ -226,7 +226,7 @@ class FinalRepliesTest {
   void theKeyOfAPublishIsARepeatOnlyForACallFromBeforeTheNextDraft() {
     String draft = create("published") + "/drafts/nightly";
     String publish = draft + "/publish";
-    healthy.put(draft, "{\"from\": \"current\"}").ok();
+    SetUp.run(() -> healthy.put(draft, "{\"from\": \"current\"}").ok());
     String token = freshToken(healthy.post(publish, "{}", bearing("none")));
     Eventually.holds(() -> healthy.post(publish, "{}", bearing(token)).ok());
     Eventually.holds(() -> healthy.put(draft, "{\"from\": \"current\"}").ok());

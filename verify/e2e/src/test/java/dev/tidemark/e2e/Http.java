@@ -3,6 +3,7 @@ package dev.tidemark.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
 import java.io.IOException;
 import java.net.Socket;
@@ -12,9 +13,13 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import tools.jackson.databind.JsonNode;
 
-/** Plain HTTP to one node, as curl speaks it: no retries and no versions. */
+/** Plain HTTP to one node, as curl speaks it: no versions, and no retries outside {@link SetUp}. */
 record Http(URI node) {
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -56,6 +61,24 @@ record Http(URI node) {
   }
 
   Reply call(String method, String path, String body, String... headers) {
+    if (!SetUp.isUnderWay()) {
+      return send(method, path, body, headers);
+    }
+    // A refused attempt may have taken effect, so all have one key.
+    var keyed = new ArrayList<>(List.of(headers));
+    if (!method.equals("GET") && !keyed.contains(Headers.IDEMPOTENCY_KEY)) {
+      keyed.addAll(List.of(Headers.IDEMPOTENCY_KEY, UUID.randomUUID().toString()));
+    }
+    var last = new AtomicReference<Reply>();
+    Eventually.holds(
+        () -> {
+          last.set(send(method, path, body, keyed.toArray(String[]::new)));
+          assertThat(last.get().status()).as(last.get().body()).isNotIn(429, 503);
+        });
+    return last.get();
+  }
+
+  private Reply send(String method, String path, String body, String... headers) {
     var request =
         HttpRequest.newBuilder(node.resolve(path))
             .timeout(Eventually.LIMIT)

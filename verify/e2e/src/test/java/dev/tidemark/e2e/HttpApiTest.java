@@ -256,7 +256,7 @@ class HttpApiTest {
   @Test
   void hitsCanBeSortedByIdInsteadOfScore() {
     String path = "/v1/collections/by-id";
-    http.put(path, "{\"fields\": {\"title\": \"text\"}}").ok();
+    SetUp.run(() -> http.put(path, "{\"fields\": {\"title\": \"text\"}}").ok());
     writeAndRead(
         path,
         "{\"id\": \"a\", \"title\": \"long oak table\"}\n{\"id\": \"b\", \"title\": \"oak\"}");
@@ -275,7 +275,7 @@ class HttpApiTest {
 
   private static String create(String name) {
     String path = "/v1/collections/" + name;
-    http.put(path, DEFINITION).ok();
+    SetUp.run(() -> http.put(path, DEFINITION).ok());
     assertThat(http.post(path + "/search", "{}").ok().path("total").asLong()).isZero();
     writeAndRead(path, ROWS);
     return path;

@@ -116,9 +116,11 @@ class InterruptedTransfersTest {
   }
 
   private static List<StoredObject> fill(LocalCluster cluster, TidemarkClient client) {
-    new Http(cluster.url())
-        .put(SHOP, "{\"shards\": 1, \"copies\": 1, \"fields\": {\"notes\": \"keyword\"}}")
-        .ok();
+    SetUp.run(
+        () ->
+            new Http(cluster.url())
+                .put(SHOP, "{\"shards\": 1, \"copies\": 1, \"fields\": {\"notes\": \"keyword\"}}")
+                .ok());
     for (int from = 0; from < ROWS; from += BATCH) {
       byte[] rows = rows(from);
       Eventually.holds(() -> client.write("shop", rows, UUID.randomUUID().toString()));

@@ -70,13 +70,15 @@ class LimitsOnAnyNodesTest {
   }
 
   private void fill() {
-    http.put(
-            PATH,
-            """
+    SetUp.run(
+        () ->
+            http.put(
+                    PATH,
+                    """
             {"copies": 1, "shards": 6, "expected_bytes": 180000000, "fields": {"title": "text",
              "name": "keyword", "brand": "keyword", "price": "long",
              "look": {"type": "vector", "dimensions": 4096}}}""")
-        .ok();
+                .ok());
     for (int from = 0; from < ROWS; from += 2_200) {
       String lines = IntStream.range(from, from + 2_200).mapToObj(this::row).collect(joining("\n"));
       client.write("deep", lines.getBytes(UTF_8), "from " + from);

@@ -27,7 +27,7 @@ class LostDisksTest {
       throws IOException {
     try (LocalCluster cluster = Clusters.named("lost-disks-all").nodes(1).start()) {
       var http = new Http(cluster.process("n1").url());
-      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
 
       Eventually.holds(
           () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
@@ -55,7 +55,7 @@ class LostDisksTest {
   void theyCanBeRestoredIntoThoughTheyHaveRestartedSince() {
     try (LocalCluster cluster = Clusters.named("lost-disks-twice").nodes(1).start()) {
       var http = new Http(cluster.url());
-      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
       Eventually.holds(
           () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
       List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
@@ -85,7 +85,7 @@ class LostDisksTest {
           cluster.processes().stream().filter(each -> !group.contains(each)).toList();
       Eventually.suffer(
           others, new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of()));
-      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
       Eventually.holds(() -> http.post(SHOP + "/search", "{}").ok());
       LocalProcess leader = cluster.process(http.get("/v1/cluster").ok().get("leader").asString());
 
@@ -110,8 +110,8 @@ class LostDisksTest {
     try (LocalCluster cluster =
         Clusters.named("lost-disks-blind").nodes(1).faultHooks(true).start()) {
       var http = new Http(cluster.process("n1").url());
-      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
-      http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
+      SetUp.run(() -> http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
       long old = Revised.read(() -> http.post(SHOP + "/search", VERSIONED)).get("version").asLong();
 
       cluster.processes().forEach(LocalProcess::kill);
@@ -133,8 +133,8 @@ class LostDisksTest {
   void versionedSearchesGoOnUntilTheNewClusterHasACollection() {
     try (LocalCluster cluster = Clusters.named("lost-disks").nodes(2).start()) {
       var old = new Http(cluster.process("n1").url());
-      old.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
-      old.post(SHOP + "/rows", "{\"id\": \"a\"}").ok();
+      SetUp.run(() -> old.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
+      SetUp.run(() -> old.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
       Eventually.holds(
           () -> assertThat(old.get(SHOP).ok().get("state").asString()).isEqualTo("settled"));
 

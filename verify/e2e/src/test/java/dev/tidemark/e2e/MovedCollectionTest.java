@@ -112,7 +112,7 @@ class MovedCollectionTest {
 
   @Test
   void theLastBackupDropsOnlyWhatItHas() throws Exception {
-    create("busy", "first").ok();
+    SetUp.run(() -> create("busy", "first").ok());
     var rounds = new AtomicInteger();
     try (Wire wire = new Wire("operator", 1, WireOptions.DEFAULT);
         ObjectStore store = ObjectStore.openExisting(cluster.dir().resolve("store").toString());
@@ -144,7 +144,7 @@ class MovedCollectionTest {
 
   @Test
   void aMoveThatEndsWithAPlainDropLosesNoWrite() {
-    create("plain", "first").ok();
+    SetUp.run(() -> create("plain", "first").ok());
     cli("c1", "store", "plain").ok("backup", dir);
     write("plain", "late", ROW).ok();
     assertThat(send("DELETE", "plain", "").status()).isEqualTo(409);
@@ -160,7 +160,7 @@ class MovedCollectionTest {
   @Test
   @KnownBug(id = "MOVE-7", fails = "the drop")
   void norDoesAMoveByABackupOfTheWholeCell() {
-    create("whole", "cell2").ok();
+    SetUp.run(() -> create("whole", "cell2").ok());
     new Cli(
             List.of(
                 "--coordinators=" + cluster.process("cell2-c1").address(),
@@ -173,8 +173,8 @@ class MovedCollectionTest {
 
   @Test
   void aPlainDropAfterABackupLosesNoDraft() {
-    create("drafted", "first").ok();
-    send("PUT", "drafted/drafts/next", "{\"from\": \"empty\"}").ok();
+    SetUp.run(() -> create("drafted", "first").ok());
+    SetUp.run(() -> send("PUT", "drafted/drafts/next", "{\"from\": \"empty\"}").ok());
     cli("c1", "store", "drafted").ok("backup", dir);
 
     assertThat(send("DELETE", "drafted", "").body()).contains("has drafts");
@@ -184,7 +184,7 @@ class MovedCollectionTest {
 
   @Test
   void aSpoiledCollectionIsDroppedWithItsLaterWritesOnRequest() {
-    create("spoiled", "cell2").ok();
+    SetUp.run(() -> create("spoiled", "cell2").ok());
     cli("cell2-c1", "store/cell2", "spoiled").ok("backup", dir);
     write("spoiled", "junk", ROW).ok();
     var client = new Cli(List.of("--url=" + cluster.url()));
@@ -196,7 +196,7 @@ class MovedCollectionTest {
 
   @Test
   void aRollbackThatFoundNoCheckpointCanBeSentAgainOnceThatIsSet() {
-    create("undone", "first").ok();
+    SetUp.run(() -> create("undone", "first").ok());
     cli("c1", "store", "undone").ok("backup", dir, "--drop");
     cli("cell2-c1", "store/cell2", "undone").ok("restore", dir);
 
@@ -207,7 +207,7 @@ class MovedCollectionTest {
 
   @Test
   void aMovedCollectionHasItsRowsKeysAndFences() {
-    create("shop", "first").ok();
+    SetUp.run(() -> create("shop", "first").ok());
     JsonNode saved = write("shop", "saved", ROW).ok();
     send("POST", "shop/fence", "{\"keys\": [\"fenced\"]}").ok();
 

@@ -27,9 +27,11 @@ class OrderedCompactionTest {
     try (LocalCluster cluster = Clusters.named("ordered-compaction").nodes(1).start();
         TidemarkClient client = Clusters.client(cluster);
         var writers = Executors.newVirtualThreadPerTaskExecutor()) {
-      new Http(cluster.url())
-          .put("/v1/collections/" + NAME, "{\"shards\": 1, \"copies\": 1, \"fields\": {}}")
-          .ok();
+      SetUp.run(
+          () ->
+              new Http(cluster.url())
+                  .put("/v1/collections/" + NAME, "{\"shards\": 1, \"copies\": 1, \"fields\": {}}")
+                  .ok());
       write(client, IntStream.range(0, 20_000));
       Eventually.settled(client, NAME);
       Piece old = client.admin().currentPieces(NAME).pieces().getFirst();

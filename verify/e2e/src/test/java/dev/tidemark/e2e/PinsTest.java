@@ -40,7 +40,11 @@ class PinsTest {
   @Test
   void anExportKeepsItsPatchedRowsAndSynonymsThroughACompactionAndAPublishUntilTheDrop() {
     String path = "/v1/collections/" + NAME;
-    http.put(path, "{\"copies\": 1, \"fields\": {\"title\": \"text\", \"price\": \"long\"}}").ok();
+    SetUp.run(
+        () ->
+            http.put(
+                    path, "{\"copies\": 1, \"fields\": {\"title\": \"text\", \"price\": \"long\"}}")
+                .ok());
     save(0, 600, "\"title\":\"sofa\",\"price\":%d");
     cli.ok("synonyms", NAME, "couch, sofa", "--wait");
     save(100, 110, "\"_delete\":true");

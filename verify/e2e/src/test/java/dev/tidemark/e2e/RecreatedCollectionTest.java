@@ -159,7 +159,7 @@ class RecreatedCollectionTest {
   void commandsWhoseCallersHaveHungUpUndoNothing() throws IOException {
     String kept = path("kept");
     String gone = path("gone");
-    healthy.put(kept, Revised.DEFINITION).ok();
+    SetUp.run(() -> healthy.put(kept, Revised.DEFINITION).ok());
     double before = refusedCommands();
     cluster.process("n2").pause();
     http("n2").sendAndHangUp("DELETE", kept, "");

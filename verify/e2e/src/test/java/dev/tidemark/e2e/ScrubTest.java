@@ -32,7 +32,7 @@ class ScrubTest {
             Clusters.named("scrub").arguments(Role.COORDINATOR, "--epoch-ms=1000").start();
         TidemarkClient client = Clusters.client(cluster)) {
       var http = new Http(cluster.url());
-      http.put(SHOP, "{\"shards\": 2, \"fields\": {\"title\": \"text\"}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 2, \"fields\": {\"title\": \"text\"}}").ok());
       String rows =
           IntStream.range(0, 20_000)
               .mapToObj(i -> "{\"id\": \"p%d\", \"title\": \"%s\"}".formatted(i, UUID.randomUUID()))
@@ -88,7 +88,7 @@ class ScrubTest {
                 .start();
         TidemarkClient client = Clusters.client(cluster)) {
       var http = new Http(cluster.url());
-      http.put(SHOP, "{\"fields\": {}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"fields\": {}}").ok());
       Eventually.holds(() -> http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
       client.admin().compact("shop");
       Eventually.settled(client, "shop");

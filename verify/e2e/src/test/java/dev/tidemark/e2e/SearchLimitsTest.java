@@ -116,12 +116,14 @@ class SearchLimitsTest {
     String fields =
         "'title':'text','brand':'keyword','sku':'keyword','codes':'keyword','n':'long',"
             + "'look':{'type':'vector','dimensions':2}";
-    http.put(
-            "/v1/collections/shop",
-            json(
-                "{'copies':1,'shards':4,'expected_bytes':%d,'fields':{%s}}"
-                    .formatted(nodes * 200_000_000L, fields)))
-        .ok();
+    SetUp.run(
+        () ->
+            http.put(
+                    "/v1/collections/shop",
+                    json(
+                        "{'copies':1,'shards':4,'expected_bytes':%d,'fields':{%s}}"
+                            .formatted(nodes * 200_000_000L, fields)))
+                .ok());
     client.write("shop", json(each(ROWS, "\n", SearchLimitsTest::row)).getBytes(UTF_8), "rows");
     Eventually.settled(client, "shop");
     assertThat(

@@ -28,13 +28,15 @@ class ShopSearchTest {
   @AutoClose private final TidemarkClient client = Clusters.client(Clusters.shared());
 
   private void create(String name) {
-    nodes
-        .getFirst()
-        .put(
-            "/v1/collections/" + name,
-            """
+    SetUp.run(
+        () ->
+            nodes
+                .getFirst()
+                .put(
+                    "/v1/collections/" + name,
+                    """
             {"copies": 1, "fields": {"title": "text", "brand": "keyword", "price": "long"}}""")
-        .ok();
+                .ok());
   }
 
   private long save(String collection, int from, int to, String title) {
@@ -114,7 +116,7 @@ class ShopSearchTest {
     String fields =
         """
         {"copies": 1, "fields": {"title": "text", "look": {"type": "vector", "dimensions": 2}}}""";
-    nodes.getFirst().put("/v1/collections/hybrid", fields).ok();
+    SetUp.run(() -> nodes.getFirst().put("/v1/collections/hybrid", fields).ok());
     String lines =
         IntStream.range(0, 200)
             .mapToObj(

@@ -36,8 +36,8 @@ class StoreOutageTest {
         Clusters.named("store-outage").nodes(2).store(store.toString()).start()) {
       LocalProcess node = cluster.process("n2");
       var http = new Http(node.url());
-      http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
-      http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
+      SetUp.run(() -> http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
       awaitTheRow(http);
 
       node.kill();
@@ -71,7 +71,7 @@ class StoreOutageTest {
     try (LocalCluster cluster = Clusters.named("no-reader").nodes(2).faultHooks(true).start()) {
       var http = new Http(cluster.url());
       String padding = " ".repeat(Call.Append.MAX_BYTES);
-      http.put(SHOP, "{\"shards\": 4, \"fields\": {}}").ok();
+      SetUp.run(() -> http.put(SHOP, "{\"shards\": 4, \"fields\": {}}").ok());
       Revised.read(() -> http.post(SHOP + "/rows", "{\"id\": \"a\"}" + padding));
       String rows =
           Stream.generate(() -> "{\"id\": \"%s\"}\n".formatted(UUID.randomUUID()))

@@ -36,7 +36,7 @@ class TailBesideDraftsTest {
   void aPublishHasAllThatWasSavedWithoutAWorker(String from, boolean follow) {
     String shop = Revised.path(from + "-" + follow);
     String draft = shop + "/drafts/next";
-    http.put(shop, "{\"fields\": {\"price\": \"long\"}}").ok();
+    SetUp.run(() -> http.put(shop, "{\"fields\": {\"price\": \"long\"}}").ok());
     write(shop, "{'id': 'revised', 'price': 1, '_revision': 9}");
     http.put(draft, json("{'from': '%s', 'follow': %s}".formatted(from, follow))).ok();
     Eventually.holds(() -> assertThat(http.post(draft + "/search", "{}").status()).isEqualTo(200));

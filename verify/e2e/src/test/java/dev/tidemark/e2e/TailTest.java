@@ -120,7 +120,7 @@ class TailTest {
 
   private static String fill(String name) {
     String path = Revised.path(name);
-    http.put(path, "{\"shards\": 4, \"fields\": {\"rev\": \"long\"}}").ok();
+    SetUp.run(() -> http.put(path, "{\"shards\": 4, \"fields\": {\"rev\": \"long\"}}").ok());
     write(path, allAt(0));
     return path;
   }

@@ -16,7 +16,11 @@ class WrittenRowsTest {
   @ValueSource(ints = {10, 20_000})
   void usageCountsEveryLineOfASmallOrLargeWrite(int lines) {
     String name = "lines-of-" + lines;
-    new Http(Clusters.shared().url()).put("/v1/collections/" + name, "{\"fields\": {}}").ok();
+    SetUp.run(
+        () ->
+            new Http(Clusters.shared().url())
+                .put("/v1/collections/" + name, "{\"fields\": {}}")
+                .ok());
     client.write(name, "{\"id\": \"the same\"}\n".repeat(lines).getBytes(UTF_8), "key");
     assertThat(client.admin().usage(name).map(CollectionUsage::writtenRows))
         .containsExactly((long) lines);
