@@ -10,7 +10,6 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailCut;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
@@ -144,7 +143,7 @@ class CopyHistoryTest extends EditingTest {
   }
 
   private List<TailEntry> overtaken() {
-    return tail.subList(0, TailEntries.countThrough(tail, lastSeal));
+    return tail.subList(0, TailEntry.countThrough(tail, lastSeal));
   }
 
   private void save(String[] lines) {

@@ -8,44 +8,15 @@ import java.util.RandomAccess;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Entries in order of number: an immutable list that grows in constant time. A longer list shares
- * the array of the one that it was made from, unless another has taken the next place there.
+ * A write log on the heap: an immutable list that grows in constant time. A longer list shares the
+ * array of the one that it was made from, unless another has taken the next place there.
  */
-public final class TailEntries extends AbstractList<TailEntry> implements RandomAccess {
-  public static final TailEntries NONE =
+final class TailEntries extends AbstractList<TailEntry> implements WriteLog, RandomAccess {
+  static final TailEntries NONE =
       new TailEntries(
           new TailEntry[0], new long[0], new long[0], new AtomicInteger(), 0, Sums.NONE);
 
   private static final int TOTALS = 3;
-
-  /**
-   * The sums over a run of entries.
-   *
-   * @param charge of their {@link TailEntry#charge}s
-   * @param lineBytes of the lengths of their lines
-   * @param valueRows of their lines that are no deletes
-   */
-  public record Totals(long charge, long lineBytes, long valueRows) {
-    public static final Totals NONE = new Totals(0, 0, 0);
-
-    /** With the lines that an entry has for some shards. */
-    public Totals plus(TailEntry entry, ShardSet shards) {
-      Totals sum = this;
-      for (ShardLines lines : entry.lines()) {
-        if (shards.contains(lines.shard())) {
-          sum = sum.plus(entry, lines);
-        }
-      }
-      return sum;
-    }
-
-    public Totals plus(TailEntry entry, ShardLines lines) {
-      return new Totals(
-          charge + entry.chargeOf(lines),
-          lineBytes + lines.bytes().length,
-          valueRows + lines.rows() - lines.deletes());
-    }
-  }
 
   private final TailEntry[] array;
 
@@ -94,19 +65,8 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     this.sums = sums;
   }
 
-  public static TailEntries of(List<TailEntry> entries) {
-    return entries instanceof TailEntries same ? same : NONE.withAll(entries);
-  }
-
-  public TailEntries withAll(List<TailEntry> later) {
-    TailEntries result = this;
-    for (TailEntry entry : later) {
-      result = result.with(entry);
-    }
-    return result;
-  }
-
-  public TailEntries with(TailEntry later) {
+  @Override
+  public WriteLog append(TailEntry later) {
     if (size > 0 && later.change() <= last) {
       throw new IllegalArgumentException("change " + later.change() + " is out of order");
     }
@@ -138,17 +98,46 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
         sums.with(later));
   }
 
-  /** Those whose numbers are above {@code after}, and at most {@code through}. */
-  public List<TailEntry> between(long after, long through) {
+  @Override
+  public WriteLog freeze(long length) {
+    return WriteLog.of(read(0, length));
+  }
+
+  @Override
+  public WriteLog trim(long flushed) {
+    return WriteLog.of(readAfter(flushed));
+  }
+
+  @Override
+  public List<TailEntry> readAll() {
+    return this;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Comparing two entries would read all their lines.
+  public boolean continues(WriteLog earlier) {
+    int known = earlier.count();
+    return known > 0 && known <= size && array[known - 1] == earlier.readAll().getLast();
+  }
+
+  @Override
+  public long first() {
+    return size == 0 ? 0 : changes[0];
+  }
+
+  @Override
+  public List<TailEntry> read(long after, long through) {
     return after >= through ? List.of() : subList(countThrough(after), countThrough(through));
   }
 
-  /** The sums over the entries {@link #between} two changes. It reads none of them. */
+  @Override
   public Totals totalsBetween(long after, long through) {
     Totals low = totalsOfFirst(countThrough(after));
     Totals high = totalsOfFirst(countThrough(Math.max(after, through)));
     return new Totals(
-        high.charge - low.charge, high.lineBytes - low.lineBytes, high.valueRows - low.valueRows);
+        high.charge() - low.charge(),
+        high.lineBytes() - low.lineBytes(),
+        high.valueRows() - low.valueRows());
   }
 
   private Totals totalsOfFirst(int count) {
@@ -156,11 +145,7 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     return count == 0 ? Totals.NONE : new Totals(totals[at], totals[at + 1], totals[at + 2]);
   }
 
-  public List<TailEntry> after(long change) {
-    return subList(countThrough(change), size);
-  }
-
-  /** The highest number that is at most {@code change}, or 0. */
+  @Override
   public long lastThrough(long change) {
     if (change >= last) {
       return last;
@@ -169,12 +154,9 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     return count == 0 ? 0 : changes[count - 1];
   }
 
-  public boolean has(long change) {
-    return change > 0 && lastThrough(change) == change;
-  }
-
   /** Nearly every question is about the newest few, so it strides back from the end. */
-  private int countThrough(long change) {
+  @Override
+  public int countThrough(long change) {
     if (change >= last) {
       return size;
     }
@@ -187,40 +169,27 @@ public final class TailEntries extends AbstractList<TailEntry> implements Random
     return Math.abs(Arrays.binarySearch(changes, low, high, change) + 1);
   }
 
-  /** How many of some entries, which are in order, have a number up to {@code change}. */
-  public static int countThrough(List<TailEntry> entries, long change) {
-    int low = 0;
-    int high = entries.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (entries.get(middle).change() <= change) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  /** The sum of their {@link TailEntry#heapBytes}. */
+  @Override
   public long heapBytes() {
     return sums.heapBytes();
   }
 
-  /** The sum of their {@link TailEntry#charge}s. */
+  @Override
   public long charge() {
     return sums.charge();
   }
 
+  @Override
   public boolean hasEdits() {
     return sums.edits();
   }
 
+  @Override
   public long rows() {
     return sums.rows();
   }
 
-  /** The most that so many of its lines can take. */
+  @Override
   public long bytesOfLongest(double count) {
     return (long) Math.min(count * sums.longestLine(), (double) sums.heapBytes());
   }

@@ -106,4 +106,19 @@ public record TailEntry(
     }
     return entries.subList(0, count);
   }
+
+  /** How many of some entries, which are in order, have a number up to {@code change}. */
+  public static int countThrough(List<TailEntry> entries, long change) {
+    int low = 0;
+    int high = entries.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).change() <= change) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
 }

@@ -11,7 +11,6 @@ import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -125,7 +124,7 @@ public final class TailParts {
       Part part = built.get(entries.get(at).change());
       if (part != null) {
         parts.add(part);
-        at = TailEntries.countThrough(entries, part.last) - 1;
+        at = TailEntry.countThrough(entries, part.last) - 1;
       } else {
         TailEntry.cutTo(shards, entries.subList(at, at + 1))
             .forEach(entry -> addUnbuilt(parts, spec, entry, mostBytes));
@@ -189,8 +188,8 @@ public final class TailParts {
       }
       List<TailEntry> its =
           entries.subList(
-              TailEntries.countThrough(entries, part.first - 1),
-              TailEntries.countThrough(entries, part.last));
+              TailEntry.countThrough(entries, part.first - 1),
+              TailEntry.countThrough(entries, part.last));
       List<SealedRow> rows = TailRows.of(engine, part.spec, TailEntry.cutTo(shards, its));
       boolean hasRows = !rows.stream().allMatch(SealedRow::isDelete);
       BuiltSegment segment = build(engine, part.spec, rows);

@@ -4,8 +4,8 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailSpan;
+import dev.tidemark.model.WriteLog;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
@@ -84,7 +84,7 @@ final class CatalogDigest {
               piece.id(),
               at(piece.segment().change(), digest(piece.shards()))
                   + piece.content().rows().crc32c());
-      case TailEntries entries -> at(entries.size(), entries.rows());
+      case WriteLog log -> at(log.count(), log.rows());
       // Releases 0.4.0 and 0.5.0 replayed format 2 with fields that its snapshots lack.
       case Draft draft when draft.sinceFork() == null -> ofParts(draft.asInFormat2());
       case Collection<?> items -> items.stream().mapToLong(item -> at(1, digest(item) + 1)).sum();

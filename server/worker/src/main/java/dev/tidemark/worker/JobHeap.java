@@ -6,7 +6,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.TailEntries;
+import dev.tidemark.model.WriteLog;
 import java.util.List;
 
 /**
@@ -47,7 +47,7 @@ record JobHeap(long heapBytes, boolean onDisk) {
       case Job.Convert it ->
           ofParsed(it.rules(), it.inputs().stream().mapToLong(JobHeap::bytesOf).sum());
       case Job.Flush it ->
-          ofParsed(it.rules(), TailEntries.of(it.entries()).heapBytes())
+          ofParsed(it.rules(), WriteLog.of(it.entries()).heapBytes())
               + (onDisk ? MOST_PER_BYTE : BuildMemory.HEAP_PER_BYTE)
                   * it.inputs().stream().mapToLong(JobHeap::bytesOf).sum();
       default -> 0;

@@ -111,7 +111,7 @@ final class Convergence {
   /** Only once no tail is left can {@link #holdsOnly} tell a leak from a part of one. */
   private @Nullable String unflushed() {
     return sim.log.catalog.collections().stream()
-        .filter(state -> !state.tail().entries().isEmpty())
+        .filter(state -> !state.tail().isEmpty())
         .map(state -> state.spec().name() + " to flush its tail")
         .findFirst()
         .orElse(null);
@@ -120,20 +120,20 @@ final class Convergence {
   /** Only a tail that is small, and that nothing waits for, may stay until it is old. */
   private @Nullable String overdueFlush() {
     return sim.log.catalog.collections().stream()
-        .filter(state -> !state.tail().entries().isEmpty() && isDueAtOnce(state))
+        .filter(state -> !state.tail().isEmpty() && isDueAtOnce(state))
         .map(state -> state.spec().name() + " to flush a tail that is due")
         .findFirst()
         .orElse(null);
   }
 
   private static boolean isDueAtOnce(CollectionState state) {
-    long rows = state.tail().all().rows();
+    long rows = state.tail().log().rows();
     long built =
         state.current().pieces().stream().mapToLong(piece -> piece.content().rowCount()).sum();
     long awaited = Math.max(state.counters().orderedAt(), state.current().through());
     return rows >= FULL_TAIL_ROWS
         || rows * LARGE_TAIL_SHARE > built
-        || state.tail().entries().getFirst().change() <= awaited;
+        || state.tail().log().first() <= awaited;
   }
 
   private boolean isDiscardedDraft(String name) {
@@ -274,8 +274,7 @@ final class Convergence {
         sim.log.catalog.collections().stream()
             .anyMatch(
                 state ->
-                    !state.tail().entries().isEmpty()
-                        && state.placement().entries().contains(node.name));
+                    !state.tail().isEmpty() && state.placement().entries().contains(node.name));
     return (tails || node.keeper().lineBytes() == 0)
         && node.memory().charged().stream()
             .allMatch(object -> objects.contains(object) || (tails && sim.engine.isOfTail(object)));

@@ -464,7 +464,7 @@ final class History {
       return; // It has only some of a checkpoint's segments, and nobody searches it.
     }
     List<TailEntry> overtaken =
-        state.tail().all().between(version.tail().flushed(), version.tail().through());
+        state.tail().log().read(version.tail().flushed(), version.tail().through());
     long[] shown =
         sim.engine
             .open(

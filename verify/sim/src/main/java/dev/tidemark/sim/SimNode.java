@@ -18,9 +18,9 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteLog;
 import dev.tidemark.sim.SimEngine.View;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -257,7 +257,7 @@ final class SimNode extends Peer {
       List<TailEntry> entries = TailEntry.cutTo(slice.id().shards(), slice.entries());
       long partBytes = TailSizes.partBytes(info.budgetBytes());
       // It joins all into one part for as long as they make a small one.
-      boolean joins = !slice.isCramped() && TailEntries.of(entries).heapBytes() <= partBytes;
+      boolean joins = !slice.isCramped() && WriteLog.of(entries).heapBytes() <= partBytes;
       List<Piece> kept = joins ? List.of() : reusable(slice, entries);
       List<TailEntry> fresh =
           entries.stream()

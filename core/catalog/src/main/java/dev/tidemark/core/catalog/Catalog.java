@@ -465,14 +465,14 @@ public final class Catalog {
   }
 
   private long tailBytesOfOwner(String draft) {
-    return collection(DraftName.owner(draft)).map(it -> it.tail().all().heapBytes()).orElse(0L);
+    return collection(DraftName.owner(draft)).map(it -> it.tail().log().heapBytes()).orElse(0L);
   }
 
   private void countTail(CollectionState state, int sign) {
     int copies = drafts.getOrDefault(state.spec().name(), List.of()).size();
-    tailCopyBytes += state.tail().all().heapBytes() * copies * sign;
-    tailBytes += sign * state.tail().all().heapBytes();
-    tails += state.tail().entries().isEmpty() ? 0 : sign;
+    tailCopyBytes += state.tail().log().heapBytes() * copies * sign;
+    tailBytes += sign * state.tail().log().heapBytes();
+    tails += state.tail().isEmpty() ? 0 : sign;
   }
 
   /** The present moment. */

@@ -469,11 +469,7 @@ public final class ChangeRules {
       throw conflict("the inputs are not a run of seals that still wait");
     }
     List<Waiting.Seal> folded = state.sealsBehindNext().stream().filter(isInput).toList();
-    if (!state
-        .tail()
-        .all()
-        .between(folded.getFirst().number(), folded.getLast().number())
-        .isEmpty()) {
+    if (!state.tail().log().read(folded.getFirst().number(), folded.getLast().number()).isEmpty()) {
       throw conflict("small writes came between these seals");
     }
     boolean converts =

@@ -631,7 +631,7 @@ public final class CollectionEdit {
 
   private void trimTail() {
     long flushed = current.tail().flushed();
-    if (tail.all().lastThrough(Math.min(flushed, orderedAt)) > 0) {
+    if (tail.log().lastThrough(Math.min(flushed, orderedAt)) > 0) {
       rewrite = lastChange; // The order was also for these entries, whose segments are newer.
     }
     tail = tail.trimmed(flushed);

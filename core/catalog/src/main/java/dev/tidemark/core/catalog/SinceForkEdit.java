@@ -82,7 +82,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
 
   /** Notes the collection's newest small writes as they are, in runs that one job can build. */
   private void followTail(CollectionState collection, CatalogRecord.FollowedTail record, long age) {
-    List<TailEntry> left = collection.tail().all().after(record.after());
+    List<TailEntry> left = collection.tail().log().readAfter(record.after());
     var moved = new HashMap<>(collection.sources());
     moved.entrySet().removeAll(before.sources().entrySet());
     if (isFull(record.byFilter())) {
@@ -95,7 +95,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
         List<TailEntry> run = TailEntry.firstOf(left, Tail.JOB_BYTES);
         long through = run.getLast().change();
         note(collection, through, List.of(collection.cutOf(run).segment()), record.byFilter());
-        left = collection.tail().all().after(through);
+        left = collection.tail().log().readAfter(through);
       }
       mirror(moved, age);
     }

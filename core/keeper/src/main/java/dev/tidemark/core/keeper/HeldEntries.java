@@ -3,8 +3,8 @@ package dev.tidemark.core.keeper;
 import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.WriteLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +19,7 @@ final class HeldEntries {
   /** All that some shards have above {@code after}, up to {@code received}. */
   private static final class Run {
     final ShardSet shards;
-    TailEntries entries = TailEntries.NONE;
+    WriteLog entries = WriteLog.empty();
     long after;
     long received;
 
@@ -38,10 +38,10 @@ final class HeldEntries {
     /** Ends at {@code end}, and returns a run of what it had above {@code restAfter}. */
     Run split(long end, long restAfter) {
       var rest = new Run(shards, restAfter);
-      rest.entries = TailEntries.of(entries.after(restAfter));
+      rest.entries = entries.trim(restAfter);
       rest.received = received;
       rest.held = Math.max(held, restAfter);
-      entries = TailEntries.of(entries.between(0, end));
+      entries = entries.freeze(end);
       received = end;
       held = Math.min(held, end);
       rest.charged = Math.max(0, charged - entries.heapBytes());
@@ -73,7 +73,7 @@ final class HeldEntries {
       runs.add(new Run(shards, news.after()));
     }
     Run run = runs.getLast();
-    run.entries = run.entries.withAll(news.entries());
+    run.entries = run.entries.appendAll(news.entries());
     run.received = news.through();
   }
 
@@ -81,7 +81,7 @@ final class HeldEntries {
     runs.forEach(
         run -> {
           if (run.received > length) {
-            run.entries = TailEntries.of(run.entries.between(0, length));
+            run.entries = run.entries.freeze(length);
             run.received = Math.max(run.after, length);
             run.held = Math.min(run.held, run.received);
           }
@@ -104,7 +104,7 @@ final class HeldEntries {
       } else if (needed > run.after && !bases.isEmpty()) {
         run.after = Math.min(needed, run.received);
         run.held = Math.max(run.held, run.after);
-        run.entries = TailEntries.of(run.entries.after(run.after));
+        run.entries = run.entries.trim(run.after);
       }
     }
     if (bases.size() > 1 && !runs.isEmpty()) {
@@ -121,7 +121,7 @@ final class HeldEntries {
       bytes +=
           run.received <= flushed
               ? run.entries.heapBytes()
-              : heapBytes(run.entries.between(0, flushed));
+              : heapBytes(run.entries.read(0, flushed));
     }
     setPinned(bytes);
   }
@@ -197,7 +197,7 @@ final class HeldEntries {
    */
   List<TailEntry> between(PinnedSnapshot<?> base, long after, long through) {
     Run run = runFor(base);
-    return run == null ? List.of() : run.entries.between(after, through);
+    return run == null ? List.of() : run.entries.read(after, through);
   }
 
   /** What such entries take. They are nearly all of a run, so it adds up the others. */
@@ -206,8 +206,8 @@ final class HeldEntries {
     return run == null
         ? 0
         : run.entries.heapBytes()
-            - heapBytes(run.entries.between(0, after))
-            - heapBytes(run.entries.after(through));
+            - heapBytes(run.entries.read(0, after))
+            - heapBytes(run.entries.readAfter(through));
   }
 
   private static long heapBytes(List<TailEntry> entries) {

@@ -113,7 +113,7 @@ record Appends(PlannerState planner, Tails tails, Drafts drafts, Jobs jobs) {
   private void requireRoomInLog(CollectionRuntime runtime, long bytes, boolean onlyDeletes) {
     long all = planner.settings().tailBytes();
     long own = Tail.MAX_BYTES;
-    long has = runtime.state().tail().all().heapBytes() + bytes;
+    long has = runtime.state().tail().log().heapBytes() + bytes;
     int drafts = planner.catalog().draftsOf(runtime.name()).size();
     long allHave = planner.catalog().tailBytesWithCopies() + (1L + drafts) * bytes;
     // One draft is usual, as in a nightly rebuild, and its copy costs the collection no share.

@@ -152,7 +152,7 @@ record CollectionRestores(
           "the collection is of feature level %d, and this cluster is at %d: upgrade it, and finalize"
               .formatted(saved.level(), catalog.level()));
     }
-    long tail = saved.state().tail().all().heapBytes();
+    long tail = saved.state().tail().log().heapBytes();
     long lack = catalog.tailBytesWithCopies() + tail - planner.settings().tailBytes();
     if (tail > 0 && lack > 0) {
       throw new TidemarkException(

@@ -54,7 +54,7 @@ final class TailReads {
     BooleanSupplier isReady =
         () -> {
           boolean ready =
-              runtime.state().tail().served().isEmpty()
+              !runtime.state().tail().hasServed()
                   || Statuses.rows(runtime) != null
                   || !collection.isCoveredBy(collection.inSync());
           tails.count(runtime, !ready);
@@ -81,7 +81,7 @@ final class TailReads {
     BooleanSupplier isReady =
         () -> {
           TailSpan span = runtime.state().current().tail();
-          return span.flushed() >= runtime.state().tail().all().lastThrough(through)
+          return span.flushed() >= runtime.state().tail().log().lastThrough(through)
               && !span.hasEntries()
               && !awaitsOwnLines(runtime, saved);
         };

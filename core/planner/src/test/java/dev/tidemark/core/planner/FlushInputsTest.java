@@ -81,7 +81,7 @@ class FlushInputsTest {
   }
 
   private void sealTheSecond() {
-    rig.call(resultOf(flushOf(rig.state("shop").tail().all().between(1, 2))));
+    rig.call(resultOf(flushOf(rig.state("shop").tail().log().read(1, 2))));
   }
 
   private ToPeer.Work flushOf(List<TailEntry> entries) {

@@ -215,7 +215,7 @@ class RoomCheckTest {
       rig.call(Call.Append.of(rig.state("codes").spec(), write(false), lines));
     }
     Tail tail = rig.state("codes").tail();
-    double twiceTheLines = 2.0 * tail.all().heapBytes() / tail.all().charge();
+    double twiceTheLines = 2.0 * tail.log().heapBytes() / tail.log().charge();
     var built = new Tail.Measure(ShardSet.of(0), tail.entries().getLast().change(), twiceTheLines);
     Rig next = leadAfter(new CatalogRecord.TailMeasured("codes", built));
     next.files = rig.files;

@@ -18,7 +18,7 @@ import dev.tidemark.model.RowLayout;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.TailEntries;
+import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
@@ -374,7 +374,7 @@ public sealed interface Call<R> {
     public Submit by(ToPeer.Work work) {
       int entries =
           work.job() instanceof Job.Flush given && change instanceof Change.Flush built
-              ? TailEntries.countThrough(given.entries(), built.last())
+              ? TailEntry.countThrough(given.entries(), built.last())
               : 0;
       var id = new JobId(work.term(), work.id(), entries);
       return new Submit(

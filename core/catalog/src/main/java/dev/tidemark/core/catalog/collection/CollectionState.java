@@ -92,7 +92,7 @@ public record CollectionState(
 
   /** The entries that came before one of current's seals, and so count among its segments. */
   public List<TailEntry> overtaken() {
-    return tail.all().between(0, current.tail().through());
+    return tail.log().read(0, current.tail().through());
   }
 
   /** Some entries of its tail as a piece, whose id none of its segments has. */

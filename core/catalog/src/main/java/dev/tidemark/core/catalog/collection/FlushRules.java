@@ -30,13 +30,13 @@ public final class FlushRules {
     }
     Tail tail = state.tail();
     if (state.opening() != null
-        || !tail.all().has(flush.first())
-        || !tail.all().has(flush.last())) {
+        || !tail.log().has(flush.first())
+        || !tail.log().has(flush.last())) {
       return false;
     }
-    List<TailEntry> run = tail.all().between(flush.first() - 1, flush.last());
+    List<TailEntry> run = tail.log().read(flush.first() - 1, flush.last());
     return flush.last() <= tail.length()
-        ? flush.first() == tail.entries().getFirst().change() && !isUnderWay(state)
+        ? flush.first() == tail.log().first() && !isUnderWay(state)
         : flush.inputs().isEmpty()
             && flush.first() > tail.length()
             && run.getFirst().stretch() == run.getLast().stretch();
@@ -67,7 +67,7 @@ public final class FlushRules {
         flush.cut() != null
             ? state.cuts().anyMatch(cut -> nameOf(cut).equals(flush.cut()))
             : built == 0
-                || built == state.tail().all().between(flush.first() - 1, flush.last()).size();
+                || built == state.tail().log().read(flush.first() - 1, flush.last()).size();
     if (!same) {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "some of these writes may have become a seal since the job began");

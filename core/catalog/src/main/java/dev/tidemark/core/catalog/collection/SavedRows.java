@@ -59,7 +59,7 @@ public record SavedRows(
   /** With only these of its waiting changes. */
   public static SavedRows of(CollectionState state, List<Waiting> kept) {
     Version all = Step.from(state.current(), 0, kept).version();
-    List<TailEntry> tail = state.tail().all().after(all.tail().flushed());
+    List<TailEntry> tail = state.tail().log().readAfter(all.tail().flushed());
     if (tail.isEmpty()) {
       return new SavedRows(
           state.newestSpec(),

@@ -102,7 +102,7 @@ public record Step(Version version, List<Long> changes) {
   /** The same step with the entries of a tail that its seals have overtaken. */
   public Step over(Tail tail) {
     long flushed = version.tail().flushed();
-    long through = Math.max(flushed, tail.all().lastThrough(version.through()));
+    long through = Math.max(flushed, tail.log().lastThrough(version.through()));
     return new Step(version.with(new TailSpan(flushed, through)), changes);
   }
 

@@ -2,8 +2,8 @@ package dev.tidemark.core.catalog.collection;
 
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.WriteLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /**
  * A collection's small writes that are in no segment of current.
  *
+ * @param entries the stored form of its {@link #log}, which only the codec reads
  * @param length the number of the last entry that was put in service, flushed since or not
  * @param version the number that was given out with that length, or with a base beneath it
  * @param measured the last report of each set of shards that a node has built, newest first
@@ -35,32 +36,43 @@ public record Tail(List<TailEntry> entries, long length, long version, List<Meas
   public static final long JOB_BYTES = 4 << 20;
 
   public Tail {
-    entries = TailEntries.of(entries);
+    entries = WriteLog.of(entries).readAll();
   }
 
-  /** Its {@link #entries}, with their sums. */
-  public TailEntries all() {
-    return (TailEntries) entries;
+  public WriteLog log() {
+    return WriteLog.of(entries);
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  public boolean hasServed() {
+    return log().countThrough(length) > 0;
+  }
+
+  public int unservedCount() {
+    return entries.size() - log().countThrough(length);
   }
 
   public List<TailEntry> served() {
-    return all().between(0, length);
+    return log().read(0, length);
   }
 
   public List<TailEntry> unserved() {
-    return all().after(length);
+    return log().readAfter(length);
   }
 
   /** Whether an entry that came before this change is not in service. */
   public boolean waitsBefore(long change) {
-    return all().lastThrough(change) > length;
+    return log().lastThrough(change) > length;
   }
 
   /** {@code previous} is the number of the write before it, as an entry or as a seal. */
   public Tail append(
       long change, long previous, long age, long patchCharge, List<ShardLines> lines) {
-    long stretch = all().has(previous) ? entries.getLast().stretch() : previous;
-    return with(all().with(new TailEntry(change, age, stretch, patchCharge, lines)));
+    long stretch = log().has(previous) ? entries.getLast().stretch() : previous;
+    return with(log().append(new TailEntry(change, age, stretch, patchCharge, lines)).readAll());
   }
 
   public Tail promoted(long newLength, long newVersion) {
@@ -73,15 +85,15 @@ public record Tail(List<TailEntry> entries, long length, long version, List<Meas
   }
 
   public Tail trimmed(long flushed) {
-    if (all().lastThrough(flushed) == 0) {
+    if (log().lastThrough(flushed) == 0) {
       return this;
     }
     List<Measure> left = measured.stream().filter(each -> each.through() > flushed).toList();
-    return new Tail(all().after(flushed), length, version, left);
+    return new Tail(log().trim(flushed).readAll(), length, version, left);
   }
 
   public Tail withoutUnserved() {
-    return with(served());
+    return with(log().freeze(length).readAll());
   }
 
   /**
@@ -89,9 +101,9 @@ public record Tail(List<TailEntry> entries, long length, long version, List<Meas
    * it.
    */
   public Tail without(long first, long last) {
-    long parted = all().between(last - 1, last).getFirst().stretch();
-    var rest = new ArrayList<>(all().between(0, first - 1));
-    for (TailEntry later : all().after(last)) {
+    long parted = log().read(last - 1, last).getFirst().stretch();
+    var rest = new ArrayList<>(log().read(0, first - 1));
+    for (TailEntry later : log().readAfter(last)) {
       long stretch = later.stretch() == parted ? last : later.stretch();
       rest.add(
           new TailEntry(later.change(), later.age(), stretch, later.patchCharge(), later.lines()));

@@ -124,7 +124,7 @@ public final class Compaction {
             cap,
             Math.min(cap / 2, MAX_SPANNING_BYTES))
         .withEdits(
-            collection.state().current().hasEdits() || collection.state().tail().all().hasEdits())
+            collection.state().current().hasEdits() || collection.state().tail().log().hasEdits())
         .keepingDeletes(planner.catalog().draftsNeedDeletesOf(collection.state()))
         .skipping(planner.catalog().uploadEpoch() - planner.catalog().ageOf(collection.name()));
   }

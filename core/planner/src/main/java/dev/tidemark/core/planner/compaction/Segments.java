@@ -185,7 +185,7 @@ public final class Segments {
     long rewrite = situation.state().counters().rewrite();
     Tail tail = situation.state().tail();
     return piece.segment().change() <= rewrite
-        && tail.all().lastThrough(Math.min(tail.length(), situation.state().counters().orderedAt()))
+        && tail.log().lastThrough(Math.min(tail.length(), situation.state().counters().orderedAt()))
             == 0;
   }
 

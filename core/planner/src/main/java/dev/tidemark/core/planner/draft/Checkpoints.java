@@ -57,7 +57,7 @@ public final class Checkpoints {
       }
     }
     long lack = lack(state, name);
-    if (lack > 0 && lack <= state.tail().all().heapBytes()) {
+    if (lack > 0 && lack <= state.tail().log().heapBytes()) {
       runtime.jobs().flushes().want();
       throw new TidemarkException(
           ErrorCode.BACKLOG,

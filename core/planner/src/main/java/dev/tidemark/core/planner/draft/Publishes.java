@@ -205,7 +205,7 @@ final class Publishes {
 
   /** A busy copy builds its tail, and so counts its rows, only when it is asked to. */
   private static boolean isBeingCounted(CollectionRuntime runtime) {
-    return !runtime.state().tail().served().isEmpty()
+    return runtime.state().tail().hasServed()
         && Statuses.rows(runtime) == null
         && runtime.replicas().isCoveredBy(runtime.replicas().inSync());
   }

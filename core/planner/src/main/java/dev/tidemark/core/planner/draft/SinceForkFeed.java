@@ -11,8 +11,8 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.WriteLog;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -119,8 +119,9 @@ public final class SinceForkFeed {
   private boolean hasRoomToCatchUp(CollectionRuntime draft) {
     ChangesSinceFork sinceFork = draft.state().sinceFork().orElseThrow();
     SavedRows start = sinceFork.start();
-    List<TailEntry> unnoted = carryOver.collectionOf(draft).tail().all().after(sinceFork.through());
-    long more = TailEntries.of(unnoted).heapBytes();
+    List<TailEntry> unnoted =
+        carryOver.collectionOf(draft).tail().log().readAfter(sinceFork.through());
+    long more = WriteLog.of(unnoted).heapBytes();
     long began = start.hasCut() ? start.pieces().getLast().content().loggedBytes() : 0;
     Conversions conversions = draft.jobs().conversions();
     boolean blocked = conversions.oldest().isPresent() && conversions.failsForGood();
@@ -133,7 +134,7 @@ public final class SinceForkFeed {
     ChangesSinceFork sinceFork = draftOf(draft).sinceFork();
     return sinceFork != null
         && carryOver.takesWrites(draft)
-        && !carryOver.collectionOf(draft).tail().all().after(sinceFork.through()).isEmpty();
+        && !carryOver.collectionOf(draft).tail().log().readAfter(sinceFork.through()).isEmpty();
   }
 
   private void note(CollectionRuntime draft, long after, boolean byFilter) {

@@ -52,9 +52,9 @@ public final class CrowdedLog {
     for (; looks > 0 && excess > 0 && asked.size() < FLUSHES_AT_ONCE; looks--) {
       String name = round.remove();
       Tail tail = tailOf(name);
-      long bytes = tail.all().heapBytes() * (1 + catalog.draftsOf(name).size());
+      long bytes = tail.log().heapBytes() * (1 + catalog.draftsOf(name).size());
       if (2 * bytes * catalog.tails() >= catalog.tailBytesWithCopies()
-          && !tail.served().isEmpty()
+          && tail.hasServed()
           && asked.putIfAbsent(name, new Asked(tail.length(), bytes, planner.now())) == null) {
         flushesOf.apply(name).want();
         excess -= bytes;
@@ -64,7 +64,7 @@ public final class CrowdedLog {
 
   /** A flush that has stalled gives its place to another. */
   private boolean isOver(String name, Asked flush) {
-    return tailOf(name).all().lastThrough(flush.through()) == 0
+    return tailOf(name).log().lastThrough(flush.through()) == 0
         || planner.now() - flush.at() >= Timing.STALL_MS;
   }
 

@@ -18,8 +18,8 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.TailCut;
-import dev.tidemark.model.TailEntries;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.WriteLog;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -109,7 +109,7 @@ public final class Flushes {
     this.footprint = footprint;
     this.ledgers = ledgers;
     flushed = collection.state().current().tail().flushed();
-    oldestAt = collection.state().tail().entries().isEmpty() ? NONE : collection.now();
+    oldestAt = collection.state().tail().isEmpty() ? NONE : collection.now();
     inherited = oldestAt != NONE && !collection.state().isAsleep();
     begunAt = collection.now();
   }
@@ -118,7 +118,7 @@ public final class Flushes {
     planner.appended();
     newestAt = collection.now();
     oldestAt =
-        collection.state().tail().entries().size() == 1 ? newestAt : Math.min(oldestAt, newestAt);
+        collection.state().tail().log().count() == 1 ? newestAt : Math.min(oldestAt, newestAt);
   }
 
   /** Has all that is in service now flushed. */
@@ -141,9 +141,7 @@ public final class Flushes {
       noteProgress();
       learnWhatFits();
     }
-    if (state.tail().entries().isEmpty()
-        && state.checkpoints().isEmpty()
-        && state.opening() == null) {
+    if (state.tail().isEmpty() && state.checkpoints().isEmpty() && state.opening() == null) {
       return List.of();
     }
     var jobs = new ArrayList<Job>(0);
@@ -156,7 +154,7 @@ public final class Flushes {
         BuildRules rules = compaction.rules();
         long bytes = Math.min(fittingBytes, maxBytes(rules.maxSegmentBytes()));
         List<TailEntry> entries =
-            state.tail().all().heapBytes() <= bytes ? due : TailEntry.firstOf(due, bytes);
+            state.tail().log().heapBytes() <= bytes ? due : TailEntry.firstOf(due, bytes);
         jobs.add(
             new Job.Flush(
                 rules, entries, null, mayMerge ? mergeFor(rules, entries, running) : null));
@@ -181,8 +179,7 @@ public final class Flushes {
     if (last > tail.length() || !(isLarge() || compaction.lacksRoom())) {
       return null;
     }
-    long charge =
-        footprint.tail().of(collection.allShards()) * entries.size() / tail.entries().size();
+    long charge = footprint.tail().of(collection.allShards()) * entries.size() / tail.log().count();
     return compaction.mergeFor(rules, last, charge, running).orElse(null);
   }
 
@@ -192,10 +189,10 @@ public final class Flushes {
 
   /** A worker builds all that it is offered before it takes fewer, so the rest is wasted work. */
   private void learnWhatFits() {
-    int taken = TailEntries.countThrough(offered, flushed);
+    int taken = TailEntry.countThrough(offered, flushed);
     fittingBytes =
         taken > 0 && taken < offered.size()
-            ? TailEntries.of(offered.subList(0, taken)).heapBytes()
+            ? WriteLog.of(offered.subList(0, taken)).heapBytes()
             : Math.min(Tail.JOB_BYTES, fittingBytes + fittingBytes / 4);
     offered = List.of();
   }
@@ -240,10 +237,10 @@ public final class Flushes {
   /** Whether the entries that are in service should be flushed. */
   private boolean isDue() {
     CollectionState state = collection.state();
-    if (state.tail().served().isEmpty()) {
+    if (!state.tail().hasServed()) {
       return false;
     }
-    long first = state.tail().entries().getFirst().change();
+    long first = state.tail().log().first();
     long quietMs = collection.now() - newestAt;
     return isLarge()
         || collection.now() - oldestAt >= MAX_AGE_MS
@@ -258,7 +255,7 @@ public final class Flushes {
       return LONGEST_PAUSE_MS * GAPS_IN_A_PAUSE;
     }
     long wroteMs = Math.max(0, newestAt - oldestAt);
-    long usualGapMs = wroteMs / collection.state().tail().entries().size();
+    long usualGapMs = wroteMs / collection.state().tail().log().count();
     return Math.max(
         Math.clamp(wroteMs, LEAST_PAUSE_MS, LONGEST_PAUSE_MS),
         Math.min(usualGapMs, LONGEST_PAUSE_MS) * GAPS_IN_A_PAUSE);
@@ -266,12 +263,12 @@ public final class Flushes {
 
   /** Whether the tail is too small to be flushed for its share of any room. */
   public boolean isSmall() {
-    return collection.state().tail().all().charge() < Ledger.SIZABLE_TAIL_BYTES;
+    return collection.state().tail().log().charge() < Ledger.SIZABLE_TAIL_BYTES;
   }
 
   /** Says quickly whether the tail has grown enough to be flushed. */
   public boolean isLarge() {
-    TailEntries entries = collection.state().tail().all();
+    WriteLog entries = collection.state().tail().log();
     if (entries.charge() < Ledger.SIZABLE_TAIL_BYTES) {
       return cramped;
     }
@@ -290,7 +287,7 @@ public final class Flushes {
   boolean canMakeRoom(List<Job> running) {
     return !isFlushing(running)
         && collection.state().opening() == null
-        && !collection.state().tail().served().isEmpty();
+        && collection.state().tail().hasServed();
   }
 
   void makeRoom() {
@@ -315,7 +312,7 @@ public final class Flushes {
   /** Whether writers are far ahead of flushes that do get through, and so should wait for them. */
   public boolean isOutrun() {
     if (collection.now() >= flowingUntil
-        || collection.state().tail().all().charge() < Ledger.SIZABLE_TAIL_BYTES) {
+        || collection.state().tail().log().charge() < Ledger.SIZABLE_TAIL_BYTES) {
       return false;
     }
     for (ReplicaState replica : collection.replicas()) {
@@ -328,10 +325,10 @@ public final class Flushes {
   }
 
   private boolean matters() {
-    if (collection.state().tail().entries().isEmpty()) {
+    if (collection.state().tail().isEmpty()) {
       return false;
     }
-    long rows = collection.state().tail().all().rows() * SHARE_THAT_MATTERS;
+    long rows = collection.state().tail().log().rows() * SHARE_THAT_MATTERS;
     for (Iterator<Piece> pieces = collection.state().current().pieces().iterator();
         rows > 0 && pieces.hasNext(); ) {
       rows -= pieces.next().content().rowCount();

@@ -118,7 +118,7 @@ public final class Footprint {
 
   /** What so many patches give if they meet the tail's longest lines, with their indexes. */
   private long patchedInTail(double count) {
-    return TailSizes.MOST_PER_BYTE * collection.state().tail().all().bytesOfLongest(count);
+    return TailSizes.MOST_PER_BYTE * collection.state().tail().log().bytesOfLongest(count);
   }
 
   /** Takes the creator's word, for some time, on what one copy will grow to. */

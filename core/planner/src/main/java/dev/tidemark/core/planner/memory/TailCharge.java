@@ -11,8 +11,8 @@ import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.TailEntries.Totals;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.WriteLog.Totals;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -85,7 +85,7 @@ public final class TailCharge {
 
   public long of(ShardSet shards) {
     Tail tail = collection.state().tail();
-    if (tail.entries().isEmpty()) {
+    if (tail.isEmpty()) {
       counted = tail;
       return 0;
     }
@@ -124,9 +124,7 @@ public final class TailCharge {
 
   /** The length of its lines. */
   long lineBytes(ShardSet shards) {
-    return of(shards) == 0
-        ? 0
-        : totals(0, counted.entries().getLast().change(), shards).lineBytes();
+    return of(shards) == 0 ? 0 : totals(0, counted.log().last(), shards).lineBytes();
   }
 
   /** The most that one more entry adds for some shards. */
@@ -137,10 +135,10 @@ public final class TailCharge {
 
   private Totals totals(long after, long through, ShardSet shards) {
     if (shards.equals(collection.allShards())) {
-      return counted.all().totalsBetween(after, through);
+      return counted.log().totalsBetween(after, through);
     }
     Totals sum = Totals.NONE;
-    for (TailEntry entry : counted.all().between(after, through)) {
+    for (TailEntry entry : counted.log().read(after, through)) {
       sum = sum.plus(entry, shards);
     }
     return sum;
@@ -178,8 +176,8 @@ public final class TailCharge {
             .findFirst()
             .orElse(new Tail.Measure(shards, 0, 0));
     long estimated =
-        tail.all().after(measure.through()).stream().mapToLong(TailEntry::charge).sum();
-    long all = (long) (measure.ratio() * (tail.all().charge() - estimated)) + estimated;
+        tail.log().readAfter(measure.through()).stream().mapToLong(TailEntry::charge).sum();
+    long all = (long) (measure.ratio() * (tail.log().charge() - estimated)) + estimated;
     return all * shards.size() / state.spec().shards();
   }
 
@@ -222,17 +220,14 @@ public final class TailCharge {
     if (tail == counted && fields == spec().fields().size()) {
       return;
     }
-    int known = counted.entries().size();
-    if (known == 0
-        || fields != spec().fields().size()
-        || tail.entries().size() < known
-        || tail.entries().get(known - 1) != counted.entries().getLast()) {
+    long known = counted.log().last();
+    if (fields != spec().fields().size() || !tail.log().continues(counted.log())) {
       known = 0;
       fields = spec().fields().size();
       most = new long[collection.state().spec().shards()];
       measured.clear();
     }
-    for (TailEntry entry : tail.entries().subList(known, tail.entries().size())) {
+    for (TailEntry entry : tail.log().readAfter(known)) {
       for (ShardLines lines : entry.lines()) {
         long more = most(Totals.NONE.plus(entry, lines));
         most[lines.shard()] += more;

@@ -89,7 +89,7 @@ public final class WakeRoom {
    */
   private void inherit(CollectionState state, long small) {
     CollectionSpec spec = state.spec();
-    boolean plain = state.waiting().isEmpty() && state.tail().entries().isEmpty();
+    boolean plain = state.waiting().isEmpty() && state.tail().isEmpty();
     Size size =
         Size.of(
             spec,

@@ -114,7 +114,7 @@ public final class Losses {
    */
   private void freeRoomOfPatches() {
     Step next = collection.state().next();
-    if (next == null || collection.state().tail().entries().isEmpty()) {
+    if (next == null || collection.state().tail().isEmpty()) {
       return;
     }
     if (collection.replicas().stream().noneMatch(replica -> lacksRoomFor(next, replica))) {

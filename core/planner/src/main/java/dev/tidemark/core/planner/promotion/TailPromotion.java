@@ -57,7 +57,7 @@ public final class TailPromotion {
   public void abandonIfReplaced() {
     Tail tail = collection.state().tail();
     next = Math.max(next, tail.length()); // A sleeper's lengths are served without a next.
-    if (next > tail.length() && (!tail.all().has(next) || firstWaitingSeal() <= next)) {
+    if (next > tail.length() && (!tail.log().has(next) || firstWaitingSeal() <= next)) {
       next = tail.length();
       collection.replicas().forEach(ReplicaState::restartFeed);
     }
@@ -104,7 +104,7 @@ public final class TailPromotion {
   }
 
   private long longest() {
-    return collection.state().tail().all().lastThrough(Math.min(committed, firstWaitingSeal()));
+    return collection.state().tail().log().lastThrough(Math.min(committed, firstWaitingSeal()));
   }
 
   private long firstWaitingSeal() {

@@ -197,7 +197,7 @@ public record CollectionRuntime(
     barrier.reported(replica, holding);
     if (holding != null) {
       compaction.reported(holding.waste());
-      if (state().tail().served().isEmpty()) {
+      if (!state().tail().hasServed()) {
         holding.rows().forEach(rows -> replicas.ignoredLines().reported(rows.ignored()));
       }
     }

@@ -52,7 +52,7 @@ final class Dormancy {
         && state.next() == null
         && state.opening() == null
         && (state.waiting().isEmpty() || state.spec().opaque())
-        && state.tail().unserved().isEmpty()
+        && state.tail().unservedCount() == 0
         && planner.catalog().draftsOf(state.spec().name()).isEmpty();
   }
 
@@ -76,7 +76,7 @@ final class Dormancy {
         continue;
       }
       unneeded.add(runtime);
-      if (runtime.state().tail().entries().isEmpty()) {
+      if (runtime.state().tail().isEmpty()) {
         flushes.remove(runtime.name());
       } else {
         flushes.putIfAbsent(runtime.name(), planner.now() + Flushes.MAX_AGE_MS);

@@ -106,7 +106,7 @@ public final class Unloaded {
     skipReplacements(cause);
     if (cause != Cause.NO_COPY) {
       skipWrites();
-    } else if (!collection.state().tail().served().isEmpty()) {
+    } else if (collection.state().tail().hasServed()) {
       jobs.flushes().want();
     }
     evictedPatchBytes += admission.takeEvictedPatchBytes();
@@ -209,7 +209,7 @@ public final class Unloaded {
       long length =
           state
               .tail()
-              .all()
+              .log()
               .lastThrough(seals.isEmpty() ? state.counters().change() : seals.getFirst().number());
       List<Waiting.Seal> ready =
           seals.stream()
@@ -282,7 +282,7 @@ public final class Unloaded {
             || (counters.unseen() != null && counters.unseen().rows() > 0))) {
       rewrite();
     }
-    return isShrinking() || !collection.state().tail().entries().isEmpty();
+    return isShrinking() || !collection.state().tail().isEmpty();
   }
 
   /** Whether a rewrite that was ordered is under way. */

@@ -103,7 +103,7 @@ public final class Tails {
       boolean adjoins =
           progress.after() <= flushed
               && progress.held() <= tail.length()
-              && tail.all().has(progress.held());
+              && tail.log().has(progress.held());
       feed.flowFrom(adjoins ? progress.held() : flushed);
     }
     feed.reported(progress, tail.length());
@@ -181,7 +181,7 @@ public final class Tails {
             sessions.tell(replica.node(), news, 0);
           }
         });
-    if (runtime.state().tail().entries().size() == 1 || runtime.jobs().flushes().isLarge()) {
+    if (runtime.state().tail().log().count() == 1 || runtime.jobs().flushes().isLarge()) {
       collection.wakeAtNextTick();
     }
   }
@@ -196,7 +196,7 @@ public final class Tails {
           replica.node(), new TailNews.Begin(runtime.name(), ++lastFeed, ShardSet.EMPTY), 0);
     }
     if (feed.phase() == TailFeed.Phase.NEW
-        && !state.tail().entries().isEmpty()
+        && !state.tail().isEmpty()
         && !replica.activeShards().isEmpty()
         && replica.activation().isTold()) {
       feed.begin(++lastFeed);
@@ -219,7 +219,7 @@ public final class Tails {
       held.add(runtime);
       return;
     }
-    List<TailEntry> owed = runtime.state().tail().all().between(after, runtime.lengths().next());
+    List<TailEntry> owed = runtime.state().tail().log().read(after, runtime.lengths().next());
     int count = 0;
     long bytes = 0;
     while (count < owed.size() && bytes < BYTES_AT_ONCE) {

@@ -220,7 +220,7 @@ public final class CatalogHeap {
   /** Whether a draft may begin with the collection's tail. */
   public boolean hasRoomToForkTail(CollectionState state) {
     bookChanged();
-    return catalog.tailBytesWithCopies() + state.tail().all().heapBytes() <= settings.tailBytes()
+    return catalog.tailBytesWithCopies() + state.tail().log().heapBytes() <= settings.tailBytes()
         && fitsTail(state, Account::start, starts, settings.tailBytes());
   }
 
@@ -240,7 +240,7 @@ public final class CatalogHeap {
   private boolean fitsTail(
       CollectionState state, ToLongFunction<Account> kind, long taken, long room) {
     String name = state.spec().name();
-    long tail = state.tail().all().heapBytes();
+    long tail = state.tail().log().heapBytes();
     long own =
         Stream.concat(Stream.of(name), catalog.draftsOf(name).stream())
             .map(each -> accounts.getOrDefault(each, Account.NONE))

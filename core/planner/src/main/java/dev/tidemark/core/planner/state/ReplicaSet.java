@@ -131,7 +131,7 @@ public final class ReplicaSet {
       }
       savedAt.put(change.number(), now());
     }
-    if (appended.size() > state.tail().unserved().size()) {
+    if (appended.size() > state.tail().unservedCount()) {
       forgetReplacedEntries();
     }
     if (binds(record)) {
@@ -156,7 +156,7 @@ public final class ReplicaSet {
 
   /** A seal that has taken the place of some entries has waited as long as they have. */
   private void forgetReplacedEntries() {
-    Predicate<Appended> isGone = each -> !state.tail().all().has(each.change());
+    Predicate<Appended> isGone = each -> !state.tail().log().has(each.change());
     appended.stream().filter(isGone).forEach(each -> savedAt.put(each.change(), each.at()));
     appended.removeIf(isGone);
   }

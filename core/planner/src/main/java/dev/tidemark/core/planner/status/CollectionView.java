@@ -59,7 +59,7 @@ public record CollectionView(
         List.of(),
         List.of(),
         List.of(),
-        state.tail().all().charge(),
+        state.tail().log().charge(),
         false,
         0);
   }
@@ -135,7 +135,7 @@ public record CollectionView(
             entries,
             ignoredLines,
             line.residency(),
-            catalog.tail().all().rows())
+            catalog.tail().log().rows())
         .withRows(
             catalog.isWhole(catalog.current()) ? SliceRows.total(catalog.current(), rows) : null)
         .withHealth(spec.quotaBytes(), problems)

@@ -111,7 +111,7 @@ public final class Statuses {
     Tail tail = runtime.state().tail();
     for (ReplicaState replica : runtime.replicas().replicas()) {
       ReplicaReport report = replica.report();
-      if (tail.served().isEmpty()) {
+      if (!tail.hasServed()) {
         reports.addAll(report == null ? List.of() : report.rows());
       } else {
         replica.feed().rowsAt(tail.length()).forEach(reports::add);

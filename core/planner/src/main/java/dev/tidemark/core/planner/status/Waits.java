@@ -305,7 +305,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
     return state.draft() != null
         || runtime.gate().problem().isPresent()
         || runtime.replicas().lagMs() >= Timing.STALL_MS
-        || state.tail().all().lastThrough(state.counters().orderedAt()) != 0
+        || state.tail().log().lastThrough(state.counters().orderedAt()) != 0
         || state.current().pieces().stream()
             .anyMatch(
                 piece ->

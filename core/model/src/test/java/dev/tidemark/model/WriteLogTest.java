@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class TailEntriesTest {
+class WriteLogTest {
   private static TailEntry entry(long change) {
     byte[] line = ("{\"id\": \"" + change + "\"}\n").getBytes(StandardCharsets.UTF_8);
     return new TailEntry(
@@ -28,28 +28,30 @@ class TailEntriesTest {
 
   @Test
   void twoListsThatGrowFromOneDoNotSeeEachOther() {
-    TailEntries shared = TailEntries.of(everyThird(3));
-    TailEntries first = shared.with(entry(10));
-    TailEntries second = shared.with(entry(11));
+    WriteLog shared = WriteLog.of(everyThird(3));
+    WriteLog first = shared.append(entry(10));
+    WriteLog second = shared.append(entry(11));
 
-    assertThat(shared).extracting(TailEntry::change).containsExactly(3L, 6L, 9L);
-    assertThat(first).extracting(TailEntry::change).containsExactly(3L, 6L, 9L, 10L);
-    assertThat(second).extracting(TailEntry::change).containsExactly(3L, 6L, 9L, 11L);
-    assertThatIllegalArgumentException().isThrownBy(() -> first.with(entry(10)));
+    assertThat(shared.readAll()).extracting(TailEntry::change).containsExactly(3L, 6L, 9L);
+    assertThat(first.readAll()).extracting(TailEntry::change).containsExactly(3L, 6L, 9L, 10L);
+    assertThat(second.readAll()).extracting(TailEntry::change).containsExactly(3L, 6L, 9L, 11L);
+    assertThatIllegalArgumentException().isThrownBy(() -> first.append(entry(10)));
   }
 
   @Test
   void everyRangeHasWhatAFilterFinds() {
     List<TailEntry> all = everyThird(20);
-    TailEntries entries = TailEntries.of(all);
+    WriteLog entries = WriteLog.of(all);
     for (int pair = 0; pair < 64 * 64; pair++) {
       long after = pair / 64;
       long through = pair % 64;
-      assertThat(entries.between(after, through))
+      assertThat(entries.read(after, through))
           .isEqualTo(
               all.stream().filter(it -> it.change() > after && it.change() <= through).toList());
+      assertThat(entries.trim(after).freeze(through).readAll())
+          .isEqualTo(entries.read(after, through));
       assertThat(entries.totalsBetween(after, through).charge())
-          .isEqualTo(entries.between(after, through).stream().mapToLong(TailEntry::charge).sum());
+          .isEqualTo(entries.read(after, through).stream().mapToLong(TailEntry::charge).sum());
     }
   }
 

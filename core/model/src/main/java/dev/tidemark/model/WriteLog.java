@@ -1,0 +1,121 @@
+package dev.tidemark.model;
+
+import java.util.List;
+
+/**
+ * One collection's small writes, in order of their change numbers. It is an immutable value, so
+ * whoever holds one may read it on any thread.
+ *
+ * <p>It hides how the lines are kept. Only the methods whose names begin with {@code read} give
+ * them, and the rest answer from numbers and sums.
+ */
+public interface WriteLog {
+  static WriteLog empty() {
+    return TailEntries.NONE;
+  }
+
+  /** It copies nothing if {@code entries} came from {@link #readAll}. */
+  static WriteLog of(List<TailEntry> entries) {
+    return entries instanceof TailEntries same ? same : empty().appendAll(entries);
+  }
+
+  /**
+   * @throws IllegalArgumentException unless its number is above all others
+   */
+  WriteLog append(TailEntry later);
+
+  default WriteLog appendAll(List<TailEntry> later) {
+    WriteLog longer = this;
+    for (TailEntry entry : later) {
+      longer = longer.append(entry);
+    }
+    return longer;
+  }
+
+  /** Without the entries above a length. */
+  WriteLog freeze(long length);
+
+  /** Without the entries up to a change. */
+  WriteLog trim(long flushed);
+
+  /** The entries whose numbers are above {@code after}, and at most {@code through}. */
+  List<TailEntry> read(long after, long through);
+
+  default List<TailEntry> readAfter(long change) {
+    return read(change, Long.MAX_VALUE);
+  }
+
+  List<TailEntry> readAll();
+
+  /** How many entries have a number up to {@code change}. */
+  int countThrough(long change);
+
+  default int count() {
+    return countThrough(Long.MAX_VALUE);
+  }
+
+  boolean isEmpty();
+
+  /** The lowest number, or 0. */
+  long first();
+
+  /** The highest number, or 0. */
+  default long last() {
+    return lastThrough(Long.MAX_VALUE);
+  }
+
+  /** The highest number that is at most {@code change}, or 0. */
+  long lastThrough(long change);
+
+  default boolean has(long change) {
+    return change > 0 && lastThrough(change) == change;
+  }
+
+  /** Whether it was made from another, which is not empty, by appending alone. */
+  boolean continues(WriteLog earlier);
+
+  /** The sums over the entries that {@link #read} would give. */
+  Totals totalsBetween(long after, long through);
+
+  /** The sum of the entries' {@link TailEntry#heapBytes}. */
+  long heapBytes();
+
+  /** The sum of the entries' {@link TailEntry#charge}s. */
+  long charge();
+
+  long rows();
+
+  boolean hasEdits();
+
+  /** The most that so many of its lines can take. */
+  long bytesOfLongest(double count);
+
+  /**
+   * The sums over a run of entries.
+   *
+   * @param charge of their {@link TailEntry#charge}s
+   * @param lineBytes of the lengths of their lines
+   * @param valueRows of their lines that are no deletes
+   */
+  record Totals(long charge, long lineBytes, long valueRows) {
+    public static final Totals NONE = new Totals(0, 0, 0);
+
+    /** With the lines that an entry has for some shards. */
+    public Totals plus(TailEntry entry, ShardSet shards) {
+      Totals sum = this;
+      for (ShardLines lines : entry.lines()) {
+        if (shards.contains(lines.shard())) {
+          sum = sum.plus(entry, lines);
+        }
+      }
+      return sum;
+    }
+
+    public Totals plus(TailEntry entry, ShardLines lines) {
+      return new Totals(
+          charge + entry.chargeOf(lines),
+          lineBytes + lines.bytes().length,
+          valueRows + lines.rows() - lines.deletes());
+    }
+  }
+}
