@@ -1,6 +1,10 @@
 package dev.tidemark.e2e;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -10,6 +14,10 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.planner.memory.TailAdmission;
+import dev.tidemark.core.planner.runtime.WriteGate;
+import dev.tidemark.model.TailEntry;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +68,37 @@ class ArchitectureTest {
   @Test
   void theEnginesJobsHaveNoCycle() {
     slices().matching("dev.tidemark.engine.(*)..").should().beFreeOfCycles().check(ALL);
+  }
+
+  /** The list is the stored form. All else asks the write log, so the lines may move. */
+  @Test
+  void onlyTheWriteLogReadsATailsLines() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(Tail.class)
+        .should()
+        .accessTargetWhere(targetOwner(equivalentTo(Tail.class)).and(target(name("entries"))))
+        .check(ALL);
+  }
+
+  @Test
+  void onlyCreditAsksTheGatesOfASmallWrite() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..planner.credit")
+        .and()
+        .doNotBelongToAnyOf(WriteGate.class, TailAdmission.class)
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.<JavaMethodCall>describe(
+                "a gate judges a tail's entry",
+                call ->
+                    Stream.of(WriteGate.class, TailAdmission.class)
+                            .anyMatch(call.getTargetOwner()::isEquivalentTo)
+                        && call.getTarget().getRawParameterTypes().stream()
+                            .anyMatch(equivalentTo(TailEntry.class))
+                        && !call.getName().equals("asSegment")))
+        .check(ALL);
   }
 
   @Test

@@ -62,7 +62,6 @@ final class Calls {
   private final Appends appends;
   private final TailReads reads;
   private final Wakes wakes;
-  private final WaitingAppends waiting = new WaitingAppends();
 
   Calls(
       PlannerState planner,
@@ -92,17 +91,18 @@ final class Calls {
   }
 
   <R> void handle(Call<R> call, Responder<R> responder) {
-    if (runtimes
-        .find(Call.collectionOf(call))
-        .filter(it -> waiting.holdsBack(it, call, () -> handleNow(call, responder)))
-        .isEmpty()) {
+    if (!(call instanceof Call.Append write)
+        || runtimes
+            .find(write.collection())
+            .filter(it -> appends.credit().holdsBack(it, write, () -> handleNow(call, responder)))
+            .isEmpty()) {
       handleNow(call, responder);
     }
   }
 
   /** Takes up the writes that need wait for room no longer. */
   void advance() {
-    waiting.advance(planner.now());
+    appends.credit().grant();
   }
 
   private <R> void handleNow(Call<R> call, Responder<R> responder) {

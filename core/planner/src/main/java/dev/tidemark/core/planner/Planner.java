@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
+import dev.tidemark.core.planner.credit.Credit;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.jobs.CrampedTails;
 import dev.tidemark.core.planner.jobs.CrowdedLog;
@@ -135,7 +136,7 @@ public final class Planner {
             drafts,
             membership,
             jobs.held(),
-            new Appends(state, tails, drafts, jobs),
+            new Appends(state, Credit.of(state), tails, drafts, jobs),
             tailReads,
             wakes);
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);

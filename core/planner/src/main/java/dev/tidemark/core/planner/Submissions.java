@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.collection.OpaqueCompaction;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.catalog.collection.Withdrawal;
 import dev.tidemark.core.catalog.history.HistoryRules;
+import dev.tidemark.core.planner.credit.PushBack;
 import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.memory.Intake;
@@ -65,7 +66,8 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
       List<Content> segments = Alterations.loadedFor(state, seal);
       Intake intake = Intake.of(segments, call.writes());
       HeldWrites.requireNoStalledSwitch(runtime);
-      PushBack.whenBuilt(runtime, intake != Intake.ROWS).ifPresent(why -> refuse(runtime, why));
+      PushBack.whenBuilt(runtime, intake != Intake.ROWS)
+          .ifPresent(why -> PushBack.refuse(runtime, why));
       if (state.draft() == null) {
         runtime
             .gate()
@@ -86,7 +88,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
     } else if (call.change() instanceof Change.Withdraw(long seal)) {
       Withdrawal.of(state, seal).orElseThrow().requireTruePositions(state, saved.sources());
     } else if (call.external() && state.waiting().size() >= MAX_WAITING) {
-      refuse(runtime, PushBack.waiting(runtime));
+      PushBack.refuse(runtime, PushBack.waiting(runtime));
     }
 
     superseded.forEach(runtime.losses()::discard);
@@ -114,7 +116,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
       // (OpaqueHistoryTest).
       if (!call.replaces()) {
         HeldWrites.requireNoStalledSwitch(runtime);
-        PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
+        PushBack.beforeBuilding(runtime).ifPresent(why -> PushBack.refuse(runtime, why));
       }
       if (!call.write().findsRows()) {
         runtime.gate().admitAgain(call.write().key());
@@ -138,10 +140,5 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
           ErrorCode.BACKLOG,
           "the collection was published, rolled back, restored or created again while the matches were sought; nothing was deleted, so send the call again");
     }
-  }
-
-  static void refuse(CollectionRuntime runtime, String reason) {
-    runtime.compaction().pushedBack();
-    throw new TidemarkException(ErrorCode.BACKLOG, reason);
   }
 }

@@ -436,6 +436,15 @@ public sealed interface Call<R> {
     /** A write of up to this much JSON is small. */
     public static final int MAX_BYTES = 128 << 10;
 
+    public boolean hasOnlyDeletes() {
+      for (ShardLines each : lines) {
+        if (each.deletes() != each.rows()) {
+          return false;
+        }
+      }
+      return true;
+    }
+
     /** Of lines that were checked for {@code spec}. */
     public static Append of(CollectionSpec spec, Write write, List<ShardLines> lines) {
       return new Append(

@@ -54,6 +54,10 @@ public final class WriteGate {
     this.builds = new BuildThrottle(collection, room);
   }
 
+  public TailAdmission tail() {
+    return tail;
+  }
+
   public Quota quota() {
     return quota;
   }
@@ -139,21 +143,6 @@ public final class WriteGate {
     }
     admit(List.of(key), most, onlyDeletes ? Intake.DELETES : Intake.ROWS);
     return true;
-  }
-
-  /** See {@link TailAdmission#fullOfTails}. */
-  public @Nullable Ledger fullOfTails() {
-    return tail.fullOfTails();
-  }
-
-  /** See {@link TailAdmission#awaitsFlushes}. */
-  public boolean awaitsFlushes(TailEntry entry) {
-    return tail.awaitsFlushes(entry);
-  }
-
-  /** See {@link TailAdmission#tryTakeShare}. */
-  public boolean tryTakeShare(TailEntry entry) {
-    return tail.tryTakeShare(entry);
   }
 
   /** Refuses a write before it is built, if it was refused before and would be again. */

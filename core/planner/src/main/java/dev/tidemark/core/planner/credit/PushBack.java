@@ -1,9 +1,11 @@
-package dev.tidemark.core.planner;
+package dev.tidemark.core.planner.credit;
 
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,7 +13,7 @@ import java.util.Optional;
  * Says which collections' writers must wait, so that nothing is taken on that cannot be finished. A
  * worker asks before it builds a write.
  */
-final class PushBack {
+public final class PushBack {
   /** Writers are slowed once a few seals wait, and the oldest has for this long. */
   private static final long MAX_LAG_MS = 500;
 
@@ -24,7 +26,7 @@ final class PushBack {
   private static final int MAX_DEBT_WHEN_BUILT = 768;
 
   /** How many of a collection's seals may wait to be served. Deletes get as many again. */
-  static final int MAX_WAITING_SEALS = 2_000;
+  public static final int MAX_WAITING_SEALS = 2_000;
 
   /**
    * A load that has run this long is slow by itself, and fewer writes would not shorten it. Nor
@@ -37,7 +39,7 @@ final class PushBack {
   private PushBack() {}
 
   /** Why a write that is not built yet must wait, if it must. */
-  static Optional<String> beforeBuilding(CollectionRuntime runtime) {
+  public static Optional<String> beforeBuilding(CollectionRuntime runtime) {
     ReplicaSet collection = runtime.replicas();
     List<Waiting.Seal> seals = collection.backlog().seals();
     boolean slowAnyway =
@@ -57,7 +59,7 @@ final class PushBack {
   }
 
   /** The same for one that is built. */
-  static Optional<String> whenBuilt(CollectionRuntime runtime, boolean onlyDeletes) {
+  public static Optional<String> whenBuilt(CollectionRuntime runtime, boolean onlyDeletes) {
     if (hasTooMany(runtime.replicas(), onlyDeletes)) {
       return Optional.of(waiting(runtime));
     }
@@ -89,7 +91,7 @@ final class PushBack {
     return runtime.compaction().debt() >= limit && !runtime.jobs().running().isEmpty();
   }
 
-  static String waiting(CollectionRuntime runtime) {
+  public static String waiting(CollectionRuntime runtime) {
     return "too many changes of "
         + runtime.name()
         + " are waiting to be served; its status says why";
@@ -99,5 +101,11 @@ final class PushBack {
     return "batches reach "
         + runtime.name()
         + " faster than they can be compacted; send fewer, larger ones, unless the cluster's status warns of the store";
+  }
+
+  /** Refuses a write with BACKLOG, which counts as demand for compactions. */
+  public static void refuse(CollectionRuntime runtime, String reason) {
+    runtime.compaction().pushedBack();
+    throw new TidemarkException(ErrorCode.BACKLOG, reason);
   }
 }

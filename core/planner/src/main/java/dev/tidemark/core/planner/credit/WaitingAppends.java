@@ -1,4 +1,4 @@
-package dev.tidemark.core.planner;
+package dev.tidemark.core.planner.credit;
 
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -64,26 +64,21 @@ final class WaitingAppends {
   private long lastTurn;
 
   /** Whether a call must wait. If so, {@code resume} is run once it need not. */
-  boolean holdsBack(CollectionRuntime collection, Call<?> call, Runnable resume) {
-    if (!(call instanceof Call.Append append)) {
-      return false;
-    }
+  boolean holdsBack(CollectionRuntime collection, Call.Append append, Runnable resume) {
     if (!queues.isEmpty()) {
       for (ReplicaState replica : List.copyOf(collection.replicas().replicas())) {
         handOutRoom(replica.node());
       }
     }
-    Ledger full = collection.gate().fullOfTails();
+    Ledger full = collection.gate().tail().fullOfTails();
     if (full == null) {
       return false;
     }
-    boolean onlyDeletes = true;
     long size = LEAST_BYTES;
     for (ShardLines each : append.lines()) {
-      onlyDeletes &= each.deletes() == each.rows();
       size += each.bytes().length;
     }
-    if (onlyDeletes || !room.tryTake(collection.name(), size)) {
+    if (append.hasOnlyDeletes() || !room.tryTake(collection.name(), size)) {
       return false;
     }
     Line line = lines.get(collection);
@@ -121,7 +116,7 @@ final class WaitingAppends {
       if (line.waiters.isEmpty()) {
         continue;
       }
-      Ledger other = line.collection.gate().fullOfTails();
+      Ledger other = line.collection.gate().tail().fullOfTails();
       if (other == null) {
         resumeFirstOf(line);
         line.turn = ++lastTurn;
