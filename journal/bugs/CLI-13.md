@@ -11,3 +11,7 @@
 **Test.** `CommandOutcomesTest.anOperatorThatFiltersLackIsNotTakenForPartOfTheValue`, and in `MisreadsTest` `anElementWithInlineTagsKeepsAllItsWords`, `columnsThatLookLikeKeyedRowsAreRefused` and `aQuoteThatSwallowsRowsIsRefusedUnlessTheFormatIsNamed`. All failed without the fix.
 
 **Cost.** A filter's value that starts with an operator needs a space before it.
+
+## Columns with unusual names
+
+Those still became one row for each column. Now [a guess may only stop the import](../import-guesses.md): an object's keys are ids only if `--rows` names it, and the list of columns' names is gone. See `GuessesTest.keysAreIdsOnlyOnTheUsersWord`.

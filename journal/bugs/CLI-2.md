@@ -13,3 +13,7 @@ A stream that is cut exactly at a line end cannot be told from a whole one. For 
 **Test.** `MisreadsTest.aStreamsLastLineNeedsItsLineEnd` and `theWholeLinesBeforeItAreSaved`. Without the fix neither got an error.
 
 **Cost.** A whole table without a final line end is refused from a pipe, with a message that says what to do. From a file it is read as before.
+
+## A cut at a line's end
+
+A pipe that was cut after 185 of 200 rows passed `--min-rows-share`, and `--replace` removed the other 15 with exit 0. Now [a guess may only stop the import](../import-guesses.md): `--replace` takes a stream only if its format would show a cut, or with `--assume-complete`. See `GuessesTest.aReplacementTakesNoStreamThatWouldLookWholeIfCut`, and `butOneThatShowsEveryCut`, which cuts four formats at every byte.

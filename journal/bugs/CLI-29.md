@@ -29,7 +29,7 @@ So `HeaderNames` now also knows the names that catalogues usually have. It refus
 
 To judge a line by how unlike its neighbours it is, such as an id without a digit, was weighed. It refuses `giftcard` among numbered products, and the answer would depend on the order of the rows.
 
-The rest is a limit, stated in [the manual](../../docs/import.md#what-it-reads). `aJoinedHeaderThatSharesFewNamesIsKnownToo` stays as its test, with `article,maker,title` in place of the example that is now refused.
+The rest is a limit, stated in [the manual](../../docs/import.md#what-it-cannot-tell). `aJoinedHeaderThatSharesFewNamesIsKnownToo` stays as its test, with `article,maker,title` in place of the example that is now refused.
 
 **Checked again** by another model, and a part fell. Both rules looked only at the line itself, but the lines around it are evidence too. `ColumnKinds` refuses a line of words across a column that held only numbers, if the next line also has words there, and a number in a column that held only words. That needs no names, so it works in any language: see `aJoinedHeaderIsKnownByTheNumbersThatMoveBelowIt`. Past its first rows, a stream has saved the header as a row by then, and the error says so. The core stands: where the columns keep their kinds, nothing but the names differs from one table.
 

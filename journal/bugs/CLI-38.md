@@ -27,3 +27,5 @@
 **The limit.** A total is still a row if none of these holds, as in `oak,Oak,1`, `ash,Ash,2`, `jumlah,Semua,3`. Any line can be some spreadsheet's count or average under a label that we do not know, so the only rule that never misreads refuses every table of numbers. `aTotalThatLooksJustLikeARowIsNotImported` is expected to fail.
 
 **Checked again** by another model, and two parts fell. A last line now also stops the import if it holds the means of the columns, or if it is a sum of any size under an id in mixed case where no row had one. That covers `Average,,4.5` and `Jumlah,Semua,3`, and `aLastLineThatAddsUpUnderAnIdUnlikeTheOthersStopsTheImport` failed without it. What is left has the bytes of `oak,Oak,1`, `ash,Ash,2`, `elm,Elm,3` but for the spelling of two words, or holds numbers that follow from no others.
+
+**Since then,** [a guess may only stop the import](../import-guesses.md). `--total` is gone, and the checks that stop are frozen. The rest has no fix, and [the manual](../../docs/import.md#what-it-cannot-tell) states it.

@@ -32,3 +32,7 @@
 A last line that has the named id and adds up is left out even if it was meant as a product. The flag says exactly that such a line is a total, and without the flag the import stops there.
 
 **Test.** `TotalLinesTest.aNamedLineThatCouldBeEitherStopsTheImport` has the three cases that were expected to fail, and three new ones. All six failed without the fix. Four tests that required one of the two readings now require the refusal, and the brand's rows must import whole in the way that it recommends.
+
+## The end of `--total`
+
+That rule still dropped a last product that had the named id and added up. Now [a guess may only stop the import](../import-guesses.md): `--total` is gone, and no line is left out, with or without an id. `TotalLinesTest.aTotalWithoutAnIdIsNotLeftOutEither` failed before that.

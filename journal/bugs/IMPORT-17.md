@@ -19,3 +19,7 @@
 **Still open.** A note is saved if it has the form of a row, as `Items,in all,2` has, or if it does not touch the total. Only its meaning tells it from a product, and refusing every line beside a total would refuse every table that has subtotals. `aNoteThatHasTheFormOfARowStopsTheImport` is expected to fail. A stream may also have saved a note before the total below it stops the import.
 
 **Not changed.** With `--total Total --total "Grand Total"`, a product `Total,Cereal,9` that is the sum of the rows above it and stands just above `,Grand Total,18` is left out, with a remark. That is what the manual says of `--total`.
+
+## Since no total is left out
+
+Now [a guess may only stop the import](../import-guesses.md), so every file above stops at its total, and the checks for notes beside one are gone. What remains has no fix: `Items,in all,2` could be a product. [The manual](../../docs/import.md#what-it-cannot-tell) says so, and `aNoteThatHasTheFormOfARowIsNotImported` is expected to fail.

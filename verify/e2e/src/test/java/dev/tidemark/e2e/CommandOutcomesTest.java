@@ -69,7 +69,8 @@ class CommandOutcomesTest {
   @Test
   void aReplacementKeepsWhatIsWrittenWhileItAwaitsAStreamsFirstRow() throws Exception {
     cli.ok("import", "outcome-slow", file("id,price\na,1\n"), "--shards=1");
-    Process run = start(dir.resolve("log"), "import", "outcome-slow", "-", "--replace");
+    Process run =
+        start(dir.resolve("log"), "import", "outcome-slow", "-", "--replace", "--assume-complete");
     try (Writer in = run.outputWriter();
         TidemarkClient client = Clusters.client(Clusters.shared())) {
       Eventually.holds(() -> assertThat(client.admin().drafts("outcome-slow")).hasSize(1));

@@ -25,7 +25,15 @@ class StoppedReplaceTest {
       cli.ok("create", "shop", "--field=price:long", "--shards=1", "--copies=1");
       Path log = dir.resolve("log");
       Process run =
-          Cli.process(log, "import", "shop", "-", "--replace", "--url=" + cluster.url()).start();
+          Cli.process(
+                  log,
+                  "import",
+                  "shop",
+                  "-",
+                  "--replace",
+                  "--assume-complete",
+                  "--url=" + cluster.url())
+              .start();
       try (Writer in = run.outputWriter()) {
         in.append("id,price\na,1\n").flush();
         Eventually.holds(

@@ -11,15 +11,14 @@ import tools.jackson.core.JacksonException;
 /**
  * A value of a table or a feed, whose type only its field can tell.
  *
- * @param semicolons whether the file has semicolons, as spreadsheets write where the mark is a
- *     comma
+ * @param commas whether its table has commas between cells, as is usual where the mark is a point
  */
-record Cell(String text, boolean semicolons) {
+record Cell(String text, boolean commas) {
   private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
 
   /** Another value of the same file. */
   Cell with(String other) {
-    return new Cell(other, semicolons);
+    return new Cell(other, commas);
   }
 
   /** Its number, or null if it is none. If it {@link #isAmbiguous}, this is one of the two. */

@@ -96,9 +96,14 @@ final class ColumnConverter {
   }
 
   private String date(String text) {
-    Dates.Reading reading = Dates.read(text, options.dates);
+    Dates.Reading reading = Dates.read(text, options);
     if (reading == null) {
       return Objects.requireNonNullElse(Dates.ofSerial(text), text);
+    }
+    if (reading.lacksCentury()) {
+      throw Checks.bad(
+          "%s has a year of two digits, which could be in the 1900s or the 2000s: say where the hundred years begin, as in --first-year 1930 or --first-year 2000"
+              .formatted(Checks.quote(text)));
     }
     Dates.Order order = options.dates;
     if (order == null && reading.isAmbiguous()) {
@@ -172,7 +177,7 @@ final class ColumnConverter {
       }
       return cell.number();
     }
-    boolean needsProof = cell.semicolons() || cell.text().indexOf(',') >= 0;
+    boolean needsProof = !cell.commas() || cell.text().indexOf(',') >= 0;
     DecimalMark mark =
         guesses.guess(field.name(), needsProof, cell.text(), all -> markBy(all, needsProof));
     if (mark == null) {
@@ -186,9 +191,10 @@ final class ColumnConverter {
     return mark.read(cell.text());
   }
 
+  /** A table with commas has a decimal point, unless its numbers show otherwise or disagree. */
   private @Nullable DecimalMark markBy(Conventions all, boolean needsProof) {
     DecimalMark mark = all.markOf(field.name());
-    if (mark != null || needsProof || all.hasBothMarks(field.name())) {
+    if (mark != null || needsProof || all.showsAMark()) {
       return mark;
     }
     if (!toldOfPoint) {

@@ -36,13 +36,6 @@ final class Columns {
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
   private static final Pattern EDGES = Pattern.compile("^_|_$");
   private static final Pattern CURRENCY = Pattern.compile("\\p{Sc}");
-  private static final Pattern BAR = Pattern.compile("\\|");
-
-  /** WooCommerce puts a backslash before a comma that is part of a value. */
-  private static final Pattern COMMA = Pattern.compile("(?<!\\\\),");
-
-  private static final Pattern BEFORE_ADDRESS =
-      Pattern.compile(",(?=\\s|https?:)|;(?=\\s*https?:)");
   private static final Pattern UNIT = Pattern.compile("[(\\[]([\\p{L}%°]{1,4})[)\\]]$");
   private static final Pattern PLAIN = Pattern.compile("\\p{L}[\\p{L}\\p{M}\\p{N}_.-]*");
 
@@ -72,6 +65,11 @@ final class Columns {
           : cells(cell, Stream.of(cell.text().split(Pattern.quote(separator))));
     }
 
+    /** Whether {@link #split} finds this value's separator by itself. */
+    boolean findsSeparatorOf(Cell cell) {
+      return list && separator == null && !cell.text().startsWith("[");
+    }
+
     private Cell withoutUnit(Cell cell) {
       String text = cell.text();
       if (unit == null
@@ -94,6 +92,8 @@ final class Columns {
   private final Map<String, Use> alone = new HashMap<>();
   private final Map<List<String>, Map<String, Use>> together = new HashMap<>();
 
+  private final Map<String, List<String>> starting = new HashMap<>();
+
   /** For each field, the column with a symbol that fills it. Another currency must not. */
   private final Map<String, String> symbolic = new HashMap<>();
 
@@ -110,16 +110,10 @@ final class Columns {
   }
 
   private static Object listIn(Cell cell) {
-    String text = cell.text();
-    if (text.startsWith("[")) {
-      return cell;
-    }
-    Pattern separator = text.contains("|") ? BAR : text.contains("://") ? BEFORE_ADDRESS : COMMA;
-    Stream<String> parts =
-        separator.equals(COMMA) && !text.contains(",")
-            ? Markup.betweenSemicolons(text).stream()
-            : separator.splitAsStream(text);
-    return cells(cell, parts.map(part -> part.replace("\\,", ",")));
+    return cell.text().startsWith("[")
+        ? cell
+        : cells(
+            cell, ListSeparators.cut(cell.text()).stream().map(part -> part.replace("\\,", ",")));
   }
 
   private static List<Cell> cells(Cell whole, Stream<String> parts) {
@@ -213,8 +207,7 @@ final class Columns {
    * column. A null for such a name, which has no field itself, could mean either.
    */
   void requireNoUnclearObject(String column) {
-    List<String> maybe =
-        PLAIN.matcher(column).matches() ? List.of() : fieldsStarting(key(column) + "_");
+    List<String> maybe = PLAIN.matcher(column).matches() ? List.of() : fieldsPerhapsWithin(column);
     if (!maybe.isEmpty()) {
       throw Checks.bad(
           "%s is null and is no field. To remove %s, give each its own null, and otherwise use --ignore"
@@ -222,11 +215,23 @@ final class Columns {
     }
   }
 
+  /** Those that a key with a space or a symbol would fill, and so would a flat column. */
+  List<String> fieldsPerhapsWithin(String object) {
+    return fieldsStarting(key(object) + "_");
+  }
+
   private List<String> fieldsStarting(String start) {
-    return declared.stream()
-        .filter(field -> field.regionMatches(true, 0, start, 0, start.length()))
-        .filter(field -> !isIgnored(field, List.of(field)))
-        .toList();
+    return starting.computeIfAbsent(
+        start,
+        _ ->
+            declared.stream()
+                .filter(field -> field.regionMatches(true, 0, start, 0, start.length()))
+                .filter(field -> !isIgnored(field))
+                .toList());
+  }
+
+  boolean isIgnored(String column) {
+    return isIgnored(column, List.of(column));
   }
 
   /**
@@ -282,7 +287,9 @@ final class Columns {
   private void requireNoFlagMeantFor(String key, List<String> namesakes) {
     for (String flag :
         Stream.concat(options.ignored.stream(), options.renamed.keySet().stream()).toList()) {
-      if (COMMA.splitAsStream(flag).anyMatch(name -> meansOnly(name, key, namesakes))) {
+      if (ListSeparators.COMMA
+          .splitAsStream(flag)
+          .anyMatch(name -> meansOnly(name, key, namesakes))) {
         throw Checks.bad(
             "a flag has %s, which is no column. If it means %s, give that exactly, in a flag of its own"
                 .formatted(Checks.quote(flag), Checks.quote(key)));

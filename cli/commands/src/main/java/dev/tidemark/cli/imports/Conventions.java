@@ -43,8 +43,8 @@ final class Conventions {
     return both;
   }
 
-  boolean hasBothMarks(String field) {
-    return marks.getOrDefault(field, Set.of()).size() > 1;
+  boolean showsAMark() {
+    return !marks.isEmpty();
   }
 
   @Nullable DecimalMark markOf(String field) {

@@ -30,7 +30,8 @@ final class CsvRows implements RowReader {
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  private record Header(int line, char separator, List<String> names) {}
+  /** It starts on {@code firstLine}, which is above {@code line} if a name has a line break. */
+  private record Header(int firstLine, int line, char separator, List<String> names) {}
 
   private final ReadOptions options;
   private final Consumer<String> doubts;
@@ -113,22 +114,16 @@ final class CsvRows implements RowReader {
 
   private @Nullable RawRow read() throws IOException {
     while (records.next() instanceof Records.Cells(long line, List<String> cells)) {
-      if (!any(cells, cell -> !cell.isBlank())) {
+      if (!any(cells, cell -> !cell.isBlank()) || repeatsHeader(line, cells)) {
         continue;
       }
-      if (repeatsHeader(line, cells)) {
-        totals.startTable();
-        continue;
+      totals.check(line, cells);
+      long otherHeader = options.format == null ? kinds.headerUpTo(line, cells) : 0;
+      if (otherHeader > 0) {
+        throw anotherFile(otherHeader, false);
       }
-      if (!totals.isTotal(line, cells)) {
-        long otherHeader = options.format == null ? kinds.headerUpTo(line, cells) : 0;
-        if (otherHeader > 0) {
-          throw anotherFile(otherHeader, false);
-        }
-        doubtQuotes(line, cells);
-        return row(line, cells);
-      }
-      doubts.accept("Line " + line + " is a sum of the others, and is left out.");
+      doubtQuotes(line, cells);
+      return row(line, cells);
     }
     totals.finish();
     return null;
@@ -230,7 +225,7 @@ final class CsvRows implements RowReader {
   }
 
   private @Nullable Cell cell(String text) {
-    return options.cell(Guards.removed(text), header.separator() == ';');
+    return options.cell(Guards.removed(text), header.separator() == ',');
   }
 
   /** Reads no line past the header, since a stream's next one may be long in coming. */
@@ -238,11 +233,17 @@ final class CsvRows implements RowReader {
     Comparator<Header> widest = Comparator.comparingInt(h -> -h.names().size());
     var candidates = new ArrayList<Header>();
     String unclosed = "";
-    for (int line = 1; line <= HEADER_SEARCH_LINES; line++) {
+    int first = 1;
+    while (first < options.headerLine && text.readLine() != null) {
+      first++;
+    }
+    int opened = first;
+    for (int line = first; line < first + HEADER_SEARCH_LINES; line++) {
+      opened = unclosed.isEmpty() ? line : opened;
       String one = Objects.requireNonNullElse(text.readLine(), "");
       for (char separator : SEPARATORS) {
-        candidates.add(new Header(line, separator, split(one, separator)));
-        candidates.add(new Header(line, separator, split(unclosed + one, separator)));
+        candidates.add(new Header(line, line, separator, split(one, separator)));
+        candidates.add(new Header(opened, line, separator, split(unclosed + one, separator)));
       }
       // A header's cell may be wrapped, and then its quotes hold a line break.
       unclosed += one + "\n";
@@ -252,9 +253,7 @@ final class CsvRows implements RowReader {
       Optional<Header> found =
           candidates.stream().filter(h -> idAt(h.names(), options) >= 0).min(widest);
       if (found.isPresent()) {
-        if (!options.idIsGiven) {
-          requireNoRival(found.get(), candidates);
-        }
+        requireNoRowAbove(found.get(), candidates, options);
         return found.get();
       }
     }
@@ -262,21 +261,24 @@ final class CsvRows implements RowReader {
     throw new ImportException(likely.line(), Columns.noId(options.id, likely.names()));
   }
 
-  /** In a table without an id, a row with the value ID would pass for the header. */
-  private static void requireNoRival(Header found, List<Header> candidates) {
-    for (Header above : candidates) {
-      if (above.line() < found.line()
+  /**
+   * A title may be passed over, but not a line that could be a row, as in a file that was sorted
+   * with its header. It could also be the real header, above a row with the value ID.
+   */
+  private static void requireNoRowAbove(Header found, List<Header> lines, ReadOptions options) {
+    int idAt = idAt(found.names(), options);
+    for (Header above : lines) {
+      List<String> cells = above.names();
+      if (above.line() < found.firstLine()
           && above.separator() == found.separator()
-          && above.names().size() == found.names().size()
-          && above.names().size() > 1
-          && above.names().stream().noneMatch(name -> name.isBlank() || name.startsWith("#"))) {
+          && cells.size() >= found.names().size()
+          && !cells.get(idAt).isBlank()
+          && cells.stream().filter(cell -> !cell.isBlank()).count()
+              >= Math.min(2, found.names().size())) {
         throw new ImportException(
-            above.line(),
-            "%s. If the header is line %d, pass --id %s"
-                .formatted(
-                    Columns.noId(ReadOptions.DEFAULT_ID, above.names()),
-                    found.line(),
-                    ReadOptions.DEFAULT_ID));
+            above.firstLine(),
+            "%s. If the header is line %d, move any rows below it, or leave out what is above it with --header-line %2$d"
+                .formatted(Columns.noId(options.id, cells), found.firstLine()));
       }
     }
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dates as spreadsheets, shops and feeds write them. A pattern cuts one into its parts, and {@code
- * java.time} reads those. Whether the day or the month comes first is never guessed.
+ * java.time} reads those. Neither the order of day and month nor the century is guessed.
  */
 final class Dates {
   /** The order of a date in numbers that ends in its year. */
@@ -32,8 +32,16 @@ final class Dates {
     MDY
   }
 
-  /** A date in ISO 8601 by each order, or null where that order makes none of it. */
-  record Reading(@Nullable String dayFirst, @Nullable String monthFirst) {
+  /**
+   * A date in ISO 8601 by each order, or null where that order makes none of it.
+   *
+   * @param lacksCentury whether programs disagree about its year, which is then only one reading
+   */
+  record Reading(@Nullable String dayFirst, @Nullable String monthFirst, boolean lacksCentury) {
+    Reading(@Nullable String dayFirst, @Nullable String monthFirst) {
+      this(dayFirst, monthFirst, false);
+    }
+
     @Nullable String in(Order order) {
       return order == Order.DMY ? dayFirst : monthFirst;
     }
@@ -88,8 +96,13 @@ final class Dates {
           Map.entry("CET", 1),
           Map.entry("CEST", 2));
 
-  /** A year of two digits is in the hundred years from this one. */
-  private static final int FIRST_YEAR = 1970;
+  /**
+   * Programs put a year of two digits in the hundred years from some year between these two. So 70
+   * to 99 and 00 to 29 mean the same to all of them, and the rest do not.
+   */
+  private static final int EARLIEST_FIRST_YEAR = 1930;
+
+  private static final int LATEST_FIRST_YEAR = 1970;
 
   /** A spreadsheet counts days from here. */
   private static final LocalDateTime SERIAL_ZERO = LocalDate.of(1899, 12, 30).atStartOfDay();
@@ -110,12 +123,8 @@ final class Dates {
     return (time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : time).toString();
   }
 
-  /**
-   * Null if the text is no date. A date that the cluster takes stays as it is.
-   *
-   * @param given the order that the user has named, if any
-   */
-  static @Nullable Reading read(String text, @Nullable Order given) {
+  /** Null if the text is no date. A date that the cluster takes stays as it is. */
+  static @Nullable Reading read(String text, ReadOptions options) {
     if (text.length() < MIN_CHARS || text.length() > MAX_CHARS || !hasDigits(text)) {
       return null;
     } else if (ISO.matcher(text).matches() && DateValue.parse(text).isPresent()) {
@@ -128,25 +137,40 @@ final class Dates {
     if (time == null) {
       return null;
     }
-    Reading reading = form.group("by") == null ? named(form, time) : numbered(form, time, given);
-    return reading.dayFirst == null && reading.monthFirst == null ? null : reading;
+    int firstYear = Objects.requireNonNullElse(options.firstYear, LATEST_FIRST_YEAR);
+    Reading reading = readingOf(form, time, options.dates, firstYear);
+    if (reading.dayFirst == null && reading.monthFirst == null) {
+      return null;
+    }
+    boolean disputed =
+        options.firstYear == null
+            && !reading.equals(readingOf(form, time, options.dates, EARLIEST_FIRST_YEAR));
+    return disputed ? new Reading(reading.dayFirst, reading.monthFirst, true) : reading;
   }
 
-  private static Reading named(Matcher form, String time) {
+  private static Reading readingOf(
+      Matcher form, String time, @Nullable Order given, int firstYear) {
+    return form.group("by") == null
+        ? named(form, time, firstYear)
+        : numbered(form, time, given, firstYear);
+  }
+
+  private static Reading named(Matcher form, String time, int firstYear) {
     String name = Objects.requireNonNullElse(form.group("month"), form.group("monthAhead"));
     String day = Objects.requireNonNullElse(form.group("day"), form.group("dayBehind"));
     Month month = monthOf(name, form.group("year").length() == 4);
-    String iso = month == null ? null : iso(form.group("year"), "" + month.getValue(), day, time);
+    String iso =
+        month == null ? null : iso(form.group("year"), "" + month.getValue(), day, time, firstYear);
     return new Reading(iso, iso);
   }
 
-  private static Reading numbered(Matcher form, String time, @Nullable Order given) {
+  private static Reading numbered(Matcher form, String time, @Nullable Order given, int firstYear) {
     String one = form.group("one");
     String two = form.group("two");
     String three = form.group("three");
     String by = form.group("by");
     if (one.length() == 4) {
-      String iso = three.length() == 4 ? null : iso(one, two, three, time);
+      String iso = three.length() == 4 ? null : iso(one, two, three, time, firstYear);
       return new Reading(iso, iso);
     }
     // 10-10-10 is a fertiliser, and 1.2.10 a version.
@@ -154,15 +178,17 @@ final class Dates {
     if (three.length() == 1 || (three.length() == 2 && code && time.isEmpty() && given == null)) {
       return new Reading(null, null);
     }
-    String dayFirst = iso(three, two, one, time);
+    String dayFirst = iso(three, two, one, time, firstYear);
     // With points, the day comes first everywhere.
     return new Reading(
-        dayFirst, by.equals(".") && given == null ? dayFirst : iso(three, one, two, time));
+        dayFirst,
+        by.equals(".") && given == null ? dayFirst : iso(three, one, two, time, firstYear));
   }
 
-  private static @Nullable String iso(String year, String month, String day, String time) {
+  private static @Nullable String iso(
+      String year, String month, String day, String time, int firstYear) {
     int number = Integer.parseInt(year);
-    int whole = year.length() == 4 ? number : FIRST_YEAR + Math.floorMod(number - FIRST_YEAR, 100);
+    int whole = year.length() == 4 ? number : firstYear + Math.floorMod(number - firstYear, 100);
     try {
       return LocalDate.of(whole, Integer.parseInt(month), Integer.parseInt(day)) + time;
     } catch (DateTimeException noSuchDay) {

@@ -4,6 +4,7 @@ import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.lang.Character.UnicodeScript;
 import java.math.BigDecimal;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -42,7 +43,28 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Evidence {
-  private static final Pattern TWO_WORDS = Pattern.compile("\\p{L}{2}\\P{L}*\\s\\P{L}*\\p{L}{2}");
+  private static final Pattern TWO_WORDS =
+      Pattern.compile("\\p{L}[\\p{L}\\p{M}]\\P{L}*\\s\\P{L}*\\p{L}[\\p{L}\\p{M}]");
+
+  /** Nothing shows where a word ends in these, so two letters may already be a phrase. */
+  private static final Set<UnicodeScript> WITHOUT_SPACES =
+      EnumSet.of(
+          UnicodeScript.HAN,
+          UnicodeScript.HIRAGANA,
+          UnicodeScript.KATAKANA,
+          UnicodeScript.BOPOMOFO,
+          UnicodeScript.YI,
+          UnicodeScript.THAI,
+          UnicodeScript.LAO,
+          UnicodeScript.KHMER,
+          UnicodeScript.MYANMAR,
+          UnicodeScript.TIBETAN,
+          UnicodeScript.TAI_LE,
+          UnicodeScript.NEW_TAI_LUE,
+          UnicodeScript.TAI_THAM,
+          UnicodeScript.TAI_VIET,
+          UnicodeScript.JAVANESE,
+          UnicodeScript.BALINESE);
 
   /** Postal codes, bar codes and telephone numbers, which would lose digits as numbers. */
   private static final Pattern CODE = Pattern.compile("[0+]\\d+|\\d{19,}");
@@ -241,7 +263,7 @@ final class Evidence {
   }
 
   private void addText(String text) {
-    Dates.Reading reading = Dates.read(text, options.dates);
+    Dates.Reading reading = Dates.read(text, options);
     if (reading != null) {
       Dates.Order proved = reading.proof();
       if (proved != null) {
@@ -252,16 +274,28 @@ final class Evidence {
     }
     markup |= Markup.isFormatted(text);
     tooLongForKeyword |= text.length() > Limits.MAX_KEYWORD_BYTES / 4;
+    boolean unit = WITH_UNIT.matcher(text).matches();
     var traits =
         new Traits(
             reading != null,
-            TWO_WORDS.matcher(text).find(),
+            TWO_WORDS.matcher(text).find() || (!unit && mayBeUnspacedWords(text)),
             text.indexOf('|') >= 0 || text.indexOf(',') >= 0,
-            WITH_UNIT.matcher(text).matches());
+            unit);
     if (distinct.size() <= MANY_VALUES && text.length() <= Limits.MAX_KEYWORD_BYTES) {
       distinct.put(text, traits);
     }
     count(traits);
+  }
+
+  private static boolean mayBeUnspacedWords(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      // Thai is the first of those scripts, and looking one up takes a search.
+      if (text.charAt(at) >= '\u0e00'
+          && WITHOUT_SPACES.contains(UnicodeScript.of(text.codePointAt(at)))) {
+        return text.codePoints().filter(Character::isAlphabetic).count() > 1;
+      }
+    }
+    return false;
   }
 
   private void count(Traits text) {
@@ -318,10 +352,9 @@ final class Evidence {
     } else if (values == 0) {
       return prose ? FieldType.TEXT : Meaning.PRICE.fits(name) ? FieldType.DOUBLE : null;
     } else if (serials > 0 && serials + dates == values) {
-      doubts.accept(
-          "%1$s is read as a spreadsheet's dates. For numbers, pass --field %1$s:double."
+      throw new ImportException(
+          "%1$s has numbers that could be a spreadsheet's dates: pass --field %1$s:date or --field %1$s:double"
               .formatted(name));
-      return FieldType.DATE;
     } else if (isNumeric() && !prose) {
       return numeric(conventions, doubts);
     } else if (booleans == values && arrays == 0) {

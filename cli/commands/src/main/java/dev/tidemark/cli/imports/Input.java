@@ -52,7 +52,11 @@ final class Input implements RowReader, Closeable {
             .onMalformedInput(CodingErrorAction.REPLACE)
             .onUnmappableCharacter(CodingErrorAction.REPLACE)
             .replaceWith(UNDECODABLE);
-    var lines = new WholeLines(new InputStreamReader(unzip(bytes), decoder));
+    var buffered = new BufferedInputStream(bytes);
+    boolean isZipped = OtherFormats.startsWith(buffered, GZIP);
+    BufferedInputStream plain = isZipped ? new BufferedInputStream(gunzip(buffered)) : buffered;
+    OtherFormats.refuse(plain);
+    var lines = new WholeLines(new InputStreamReader(plain, decoder));
     var text = new BufferedReader(lines, HEAD_CHARS);
     String head = headOf(text);
     if (head.isBlank()) {
@@ -65,14 +69,24 @@ final class Input implements RowReader, Closeable {
       throw new ImportException("the input starts with a Markdown fence or a comment: remove it");
     }
     ReadOptions.Format format = Objects.requireNonNullElse(options.format, formatOf(head.strip()));
+    boolean mustShowEnd = isPipe && options.replacing && !isZipped && !options.assumeComplete;
     if (isPipe && format == ReadOptions.Format.CSV) {
+      if (mustShowEnd) {
+        throw noEndMark();
+      }
       lines.require();
     }
     return switch (format) {
-      case JSON -> new JsonRows(text, options, doubts);
-      case XML -> new XmlRows(text, options, doubts);
+      case JSON -> new JsonRows(text, options, mustShowEnd, doubts);
+      case XML -> new XmlRows(text, options);
       case CSV -> ShopifyRows.ifExport(new CsvRows(text, options, doubts), options, doubts);
     };
+  }
+
+  /** A pipe whose writer dies at a line's end looks whole ({@code GuessesTest}). */
+  static ImportException noEndMark() {
+    return new ImportException(
+        "this stream would look whole even if it were cut short, and --replace would then remove the rows that it lacks. Import it from a file, send it gzipped or as one JSON array, or pass --assume-complete");
   }
 
   private static ReadOptions.Format formatOf(String head) {
@@ -136,15 +150,6 @@ final class Input implements RowReader, Closeable {
         "the text is not "
             + encoding
             + ". Name its encoding, as in --encoding windows-1252 or --encoding UTF-16");
-  }
-
-  private static InputStream unzip(InputStream stream) throws IOException {
-    var buffered = new BufferedInputStream(stream);
-    if (OtherFormats.startsWith(buffered, GZIP)) {
-      buffered = new BufferedInputStream(gunzip(buffered));
-    }
-    OtherFormats.refuse(buffered);
-    return buffered;
   }
 
   /** The JDK's reader takes a later member's damaged header for the end. */

@@ -28,6 +28,8 @@ final class JsonRows implements RowReader {
   private final ReadOptions options;
   private final Consumer<String> doubts;
   private final JsonParser in;
+  private final Wrapper wrapper;
+  private final boolean mustShowEnd;
 
   /** The key of the array that holds the rows, if they are wrapped. */
   private final @Nullable String wrapped;
@@ -35,10 +37,13 @@ final class JsonRows implements RowReader {
   private final @Nullable RowPlace place;
   private final @Nullable KeyedObject keyed;
 
-  JsonRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
+  JsonRows(BufferedReader text, ReadOptions options, boolean mustShowEnd, Consumer<String> doubts)
+      throws IOException {
+    this.mustShowEnd = mustShowEnd;
     this.options = options;
     this.doubts = doubts;
     var wrapper = new Wrapper(options);
+    this.wrapper = wrapper;
     lookAtFirstObject(text, first -> lookInto(first, List.of(), false, wrapper));
     boolean isRow = wrapper.hasId(List.of()) && options.rows == null;
     keyed = isRow ? null : KeyedObject.in(text, options, wrapper);
@@ -106,9 +111,12 @@ final class JsonRows implements RowReader {
         TokenStreamContext own = in.streamReadContext();
         TokenStreamContext holder = token.isScalarValue() ? own : own.getParent();
         if (holder.inArray()) {
-          Objects.requireNonNull(place)
-              .passedValueIn(pathOf(holder), in.currentTokenLocation().getLineNr());
+          Objects.requireNonNull(place).passedValueIn(pathOf(holder), line());
         }
+      }
+      if (isIdOfAnother(token) && in.streamReadContext().getParent().inArray()) {
+        Objects.requireNonNull(place)
+            .passedIdIn(pathOf(in.streamReadContext().getParent()), line());
       }
       TokenStreamContext outer =
           token == JsonToken.START_OBJECT ? in.streamReadContext().getParent() : null;
@@ -119,9 +127,7 @@ final class JsonRows implements RowReader {
                 .formatted(Checks.quote(options.id), array));
       } else if (outer != null && outer.inArray()) {
         String name = outer.getParent().currentName();
-        if (name != null
-            && Objects.requireNonNull(place)
-                .holdsRows(pathOf(outer), in.currentTokenLocation().getLineNr())) {
+        if (name != null && Objects.requireNonNull(place).holdsRows(pathOf(outer), line())) {
           return token;
         } else if (name != null && options.rows == null) {
           doubts.accept(
@@ -130,6 +136,29 @@ final class JsonRows implements RowReader {
       }
     }
     return null;
+  }
+
+  /** Whether the parser, between rows that the user has not named, is at an id. */
+  private boolean isIdOfAnother(JsonToken token) {
+    return token == JsonToken.PROPERTY_NAME
+        && options.rows == null
+        && wrapper.isId(in.currentName());
+  }
+
+  private long line() {
+    return in.currentTokenLocation().getLineNr();
+  }
+
+  /** A series of objects or arrays is still valid if it is cut between two of them. */
+  private void requireEndMark() {
+    TokenStreamContext top = in.streamReadContext().getParent();
+    boolean isBare = top.inRoot();
+    while (!top.inRoot()) {
+      top = top.getParent();
+    }
+    if (isBare || top.getCurrentIndex() > 0) {
+      throw Input.noEndMark();
+    }
   }
 
   private static List<String> pathOf(TokenStreamContext array) {
@@ -147,6 +176,10 @@ final class JsonRows implements RowReader {
       TokenStreamContext context = in.streamReadContext();
       if (token == JsonToken.PROPERTY_NAME && object.is(context)) {
         return in.nextToken();
+      } else if (isIdOfAnother(token)
+          && (context.getParent().inArray() || context.getNestingDepth() > 2)) {
+        // The look at the document's start may not have come this far.
+        throw Wrapper.rivals(line(), object.name(), pathOf(context).getFirst());
       } else if (token == JsonToken.START_OBJECT
           && context.getParent().inRoot()
           && context.getParent().getCurrentIndex() > 0
@@ -168,9 +201,12 @@ final class JsonRows implements RowReader {
       if (token == null) {
         return null;
       }
-      line = in.currentTokenLocation().getLineNr();
+      line = line();
       if (token != JsonToken.START_OBJECT) {
         throw new ImportException(line, "expected a JSON object");
+      }
+      if (mustShowEnd) {
+        requireEndMark();
       }
       var row = new RowBuilder();
       if (keyed != null && keyed.keysAreIds()) {
@@ -179,7 +215,7 @@ final class JsonRows implements RowReader {
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         row.add(name, nextValue());
       }
-      return new RawRow(line, row.build(line).values(), true);
+      return row.build(line, true);
     } catch (JacksonIOException e) {
       throw e.getCause();
     } catch (JacksonException e) {

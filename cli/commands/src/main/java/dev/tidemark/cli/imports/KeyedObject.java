@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -21,13 +20,14 @@ import tools.jackson.core.TokenStreamContext;
  * A JSON object whose values are the rows, as in {@code {"A-1": {"title": "Oak"}, "A-2": ...}}.
  *
  * @param path the keys from the top of the document down to it
- * @param keysAreIds false if its rows have ids of their own
+ * @param ownIds whether its rows have ids of their own
+ * @param keysAreIds false if they have, or if its keys are positions
  */
-record KeyedObject(List<String> path, boolean keysAreIds) {
+record KeyedObject(List<String> path, boolean ownIds, boolean keysAreIds) {
   /** What {@code --rows} calls the whole document. */
   private static final String TOP = ".";
 
-  private static final Pattern COLUMN = Pattern.compile("id|sku|price|description");
+  private static final int MAX_NAMES_SHOWN = 6;
 
   /** An object, as far as the start of the document shows it. */
   private static final class Shape {
@@ -89,12 +89,7 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
               .anyMatch(row -> row.plain.stream().anyMatch(field -> arrays.isId(field.getKey())));
       // Keys that count from 0 are positions, which would name other rows tomorrow.
       boolean positions = !named && shape.objects.keySet().iterator().next().equals("0");
-      if (!named && !ownIds && shape.objects.keySet().stream().anyMatch(KeyedObject::namesColumn)) {
-        throw new ImportException(
-            "the keys of %s look like columns, not ids. Export one object for each row, or pass --rows %s"
-                .formatted(path.isEmpty() ? "the object" : Checks.quote(name), name));
-      }
-      found.add(new KeyedObject(path, !ownIds && !positions));
+      found.add(new KeyedObject(path, ownIds, !ownIds && !positions));
       return;
     }
     shape.objects.forEach(
@@ -107,44 +102,53 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
                 found));
   }
 
-  /** An array of objects with ids comes first, unless a name or a place speaks for an object. */
+  /**
+   * An object without ids is passed over beside an array that has them, unless its name speaks for
+   * it. Its keys are taken for ids only on the user's word, since a table that is saved by columns
+   * has the same form ({@code GuessesTest}).
+   */
   private static @Nullable KeyedObject choose(List<KeyedObject> found, Wrapper arrays) {
     List<List<String>> lists = arrays.withIds();
-    if (lists.stream().anyMatch(list -> Wrapper.isUsual(list.getLast()))) {
-      return null;
-    }
-    List<KeyedObject> usual = found.stream().filter(one -> Wrapper.isUsual(one.name())).toList();
     List<KeyedObject> likely =
-        (usual.isEmpty() ? found : usual)
-            .stream()
-                .filter(one -> !usual.isEmpty() || lists.stream().allMatch(one::holds))
-                .toList();
+        found.stream()
+            .filter(
+                one ->
+                    one.ownIds
+                        || Wrapper.isUsual(one.name())
+                        || lists.stream().allMatch(one::holds))
+            .toList();
     if (likely.isEmpty()) {
       return null;
     }
     KeyedObject first = likely.getFirst();
-    boolean rivalled = usual.isEmpty() && first.keysAreIds && !lists.isEmpty();
-    if (likely.size() > 1 || rivalled) {
+    List<List<String>> rivals =
+        lists.stream().filter(list -> first.keysAreIds || !first.holds(list)).toList();
+    if (likely.size() > 1 || !rivals.isEmpty()) {
       throw Wrapper.unclear(
-          Stream.concat(likely.stream().map(KeyedObject::name), lists.stream().map(List::getLast))
+          Stream.concat(
+                  likely.stream().map(KeyedObject::name),
+                  rivals.stream().map(list -> String.join(".", list)))
               .distinct()
+              .limit(MAX_NAMES_SHOWN)
               .toList());
+    } else if (first.keysAreIds) {
+      throw new ImportException(
+          "the keys of %s could be the ids of rows, or the names of a table's columns. If they are ids, pass --rows %s. Otherwise export one object for each row, and name its id with --id"
+              .formatted(first.title(), Checks.quote(first.name())));
     }
     return first;
-  }
-
-  private static boolean namesColumn(String key) {
-    return COLUMN.matcher(Columns.key(key)).matches()
-        || Meaning.PROSE.fits(key)
-        || Meaning.LABEL.fits(key);
   }
 
   private static String nameOf(List<String> path) {
     return path.isEmpty() ? TOP : path.getLast();
   }
 
-  private String name() {
+  String name() {
     return nameOf(path);
+  }
+
+  private String title() {
+    return path.isEmpty() ? "the object" : Checks.quote(name());
   }
 
   private boolean holds(List<String> inner) {
@@ -169,8 +173,6 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
   /** Tells the user how it is read. */
   String describe() {
     return "The rows are the values of %s, %s."
-        .formatted(
-            path.isEmpty() ? "the object" : Checks.quote(name()),
-            keysAreIds ? "and its keys are their ids" : "whose keys are left out");
+        .formatted(title(), keysAreIds ? "and its keys are their ids" : "whose keys are left out");
   }
 }

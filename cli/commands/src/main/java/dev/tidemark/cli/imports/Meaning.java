@@ -20,11 +20,15 @@ enum Meaning {
           + "|^((shoe|clothing|dress|ring|eu|uk|us)_)*(size|sizes|größe|taille|talla)(_(eu|uk|us))?$"
           + "|^option\\d_value$"),
   /** What shoppers filter by, although a short file may have a different phrase in each row. */
-  LABEL("^(brand|vendor|manufacturer|category|availability|condition|colou?r|material)$"),
+  LABEL(
+      "^(brand|vendor|manufacturer|category|availability|condition|colou?r|material)$"
+          + "|^(ブランド名?|メーカー名?|カテゴリー?|カラー|素材|品牌|分类|分類|类别|類別|颜色|顏色|브랜드|카테고리|색상|แบรนด์|ยี่ห้อ|หมวดหมู่)$"),
   /** Text that a page shows, and that may be HTML. */
   PAGE("(^|_)(description|body|html)$"),
   DATE("(^|_)(date|datum|added|created|updated|modified|released|at|on)(_|$)"),
-  PROSE("^((product|item)_?)?(title|name)$|^text$"),
+  PROSE(
+      "^((product|item)_?)?(title|name)$|^text$"
+          + "|^(商品|产品|產品|製品|宝贝)?(名|名称|名稱|标题|標題)$|^(品名|名前|タイトル|상품명|제품명|ชื่อ|ชื่อสินค้า)$"),
   PRICE("(^|_)(price|prices|cost|msrp|preis|prix|precio)$"),
   /** Always a whole number. */
   COUNT("(^|_)(id|stock|quantity|qty|count|year|position|rank|published|status)$|^(is|has)_"),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.model.Field;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,17 +27,17 @@ public final class ReadOptions {
   /** How MySQL, and so PrestaShop and OpenCart, write that there is no date. */
   private static final List<String> ZERO_DATES = List.of("0000-00-00", "0000-00-00 00:00:00");
 
-  String id = DEFAULT_ID;
-  boolean idIsGiven;
-
   @Option(
       names = "--id",
       paramLabel = "COLUMN",
       description = "The column that holds each row's id. Default: id.")
-  void id(String column) {
-    id = column;
-    idIsGiven = true;
-  }
+  String id = DEFAULT_ID;
+
+  @Option(
+      names = "--header-line",
+      paramLabel = "N",
+      description = "Leave out a table's lines above this one, even if they could be rows.")
+  int headerLine;
 
   @Option(
       names = "--rename",
@@ -61,6 +62,13 @@ public final class ReadOptions {
       description =
           "The XML element, or JSON array or object, that holds the rows, if several could.")
   @Nullable String rows;
+
+  @Option(
+      names = "--flatten",
+      paramLabel = "NAME",
+      description =
+          "Save an array of objects as a list for each key, whatever that loses. A patch replaces all those lists.")
+  List<String> flattened = new ArrayList<>();
 
   @Option(
       names = "--keep-markup",
@@ -92,6 +100,19 @@ public final class ReadOptions {
   Dates.@Nullable Order dates;
 
   @Option(
+      names = "--first-year",
+      paramLabel = "YEAR",
+      description = "A year of two digits is in the hundred years from this one, such as 1930.")
+  void firstYear(int year) {
+    if (year < 1000 || year > 9900) {
+      throw new ImportException("--first-year takes a year of four digits, such as 1930");
+    }
+    firstYear = year;
+  }
+
+  @Nullable Integer firstYear;
+
+  @Option(
       names = "--patch",
       description = "Change only the fields that each line gives, in rows that exist.")
   boolean patch;
@@ -105,16 +126,13 @@ public final class ReadOptions {
       description = "A value that means no value, such as n/a. An empty cell always does.")
   List<String> nulls = new ArrayList<>();
 
-  @Option(
-      names = "--total",
-      paramLabel = "LABEL",
-      description = "Leave out a table's last line if it has this id, such as Total, and adds up.")
-  List<String> totals = new ArrayList<>();
+  @Option(names = "--no-totals", description = "Read lines that look like totals as rows.")
+  boolean noTotals;
 
   @Option(
-      names = "--no-totals",
-      description = "Read lines that look like totals as rows, unless --total names them.")
-  boolean noTotals;
+      names = "--assume-complete",
+      description = "Let --replace take a stream that would not show it if it were cut short.")
+  boolean assumeComplete;
 
   /** The fields whose types the user has named, in this very command. */
   Set<String> declared = Set.of();
@@ -124,6 +142,8 @@ public final class ReadOptions {
 
   /** The fields whose values the rows may erase without having a column for them. */
   ClearedFields cleared = new ClearedFields(List.of());
+
+  private final Map<String, Boolean> flattens = new HashMap<>();
 
   public void clear(List<String> names) {
     cleared = new ClearedFields(names);
@@ -143,14 +163,26 @@ public final class ReadOptions {
     return ignored.contains(column) || renamed.containsKey(column);
   }
 
+  /** Whether {@code --flatten} names an array, or one that holds it. */
+  boolean flattens(String array) {
+    return flattens.computeIfAbsent(
+        array,
+        _ ->
+            flattened.stream()
+                .anyMatch(
+                    name ->
+                        NameFit.of(name, array) != NameFit.NONE
+                            || Columns.isParent(name, List.of(array))));
+  }
+
   /** Whether a column says how its line applies, and has not been left out or made a field. */
   boolean obeys(String column) {
     return Columns.KEYS.contains(column) && !singlesOut(column);
   }
 
   /** The cell that holds {@code text}, unless that means no value. */
-  @Nullable Cell cell(String text, boolean semicolons) {
+  @Nullable Cell cell(String text, boolean commas) {
     boolean none = text.isEmpty() || nulls.contains(text) || ZERO_DATES.contains(text);
-    return none ? null : new Cell(text, semicolons);
+    return none ? null : new Cell(text, commas);
   }
 }

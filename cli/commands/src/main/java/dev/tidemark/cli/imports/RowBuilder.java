@@ -12,22 +12,37 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowBuilder {
   private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
+  private final List<ObjectArray> arrays = new ArrayList<>();
+
+  /** The column of each value so far. */
+  private final List<String> filled = new ArrayList<>();
 
   void add(String column, @Nullable Object value) {
     switch (value) {
       case null -> values.putIfAbsent(column, null);
       case Map<?, ?> object -> object.forEach((key, inner) -> add(column + "." + key, inner));
       case List<?> array when array.isEmpty() -> add(column, null);
+      case List<?> array when hasObject(array) -> {
+        var members = new ArrayList<List<String>>();
+        arrays.add(new ObjectArray(column, members));
+        for (Object element : array) {
+          int from = filled.size();
+          add(column, element);
+          members.add(List.copyOf(filled.subList(from, filled.size())));
+        }
+      }
       case List<?> array -> {
         for (Object element : array) {
-          if (element == null || element instanceof Map || element instanceof List) {
+          if (element == null || element instanceof List) {
             add(column, element);
           } else {
+            filled.add(column);
             arrayOf(column).add(element);
           }
         }
       }
       default -> {
+        filled.add(column);
         if (values.putIfAbsent(column, value) != null) {
           arrayOf(column).add(value);
         }
@@ -35,8 +50,17 @@ final class RowBuilder {
     }
   }
 
-  RawRow build(long line) {
-    return new RawRow(line, values);
+  RawRow build(long line, boolean nullsAreWritten) {
+    return new RawRow(line, values, arrays, nullsAreWritten);
+  }
+
+  private static boolean hasObject(List<?> array) {
+    for (Object element : array) {
+      if (element instanceof Map) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Object> arrayOf(String column) {

@@ -59,24 +59,18 @@ final class RowPlace {
         });
   }
 
-  /** An element has an id, and neither is nor holds a row. Beside the rows, it may well be one. */
-  void passedElement(List<String> path, long line, Consumer<String> doubts) {
+  /** An element or object has an id, and is no row. Unless it is around the rows, it may be one. */
+  void passedIdIn(List<String> path, long line) {
     if (isGiven) {
       return;
     }
     whenKnown(
         path,
         rows -> {
-          String other = path.getLast();
-          if (rows.contains(other)) {
-            return; // A category without products.
-          } else if (parent(rows).equals(parent(path))) {
-            throw new ImportException(
-                line,
-                "both <%s> and <%s> have an id: import one at a time, with --rows"
-                    .formatted(name, other));
+          // One that is named like those around the rows is a category, perhaps without products.
+          if (!rows.contains(path.getLast())) {
+            throw Wrapper.rivals(line, name, path.getLast());
           }
-          doubts.accept("The rows are the <%s>, so <%s> is left out.".formatted(name, other));
         });
   }
 
@@ -86,10 +80,6 @@ final class RowPlace {
     } else {
       check.accept(first);
     }
-  }
-
-  private static List<String> parent(List<String> path) {
-    return path.subList(0, path.size() - 1);
   }
 
   private static String dotted(List<String> path) {

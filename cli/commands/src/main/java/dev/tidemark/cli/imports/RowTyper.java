@@ -32,6 +32,8 @@ final class RowTyper {
   private final Set<String> filledByWholeRows = new HashSet<>();
   private final RepeatedIds ids = new RepeatedIds();
   private final RepeatedIds patched = new RepeatedIds();
+  private final ListSeparators separators = new ListSeparators();
+  private final Flattening flattening;
   private Columns columns;
   private RowParser parser;
   private Set<String> lastNamed = Set.of();
@@ -47,6 +49,7 @@ final class RowTyper {
     this.options = options;
     this.guesses = new Guesses(conventions);
     this.doubts = doubts;
+    this.flattening = new Flattening(options, doubts);
     use(spec);
   }
 
@@ -103,6 +106,9 @@ final class RowTyper {
       } else if (options.replacing && !upsert) {
         patched.add(id);
       }
+      if (!delete) {
+        raw.arrays().forEach(array -> flattening.check(array, uses));
+      }
       var filled = new HashSet<String>();
       Map<String, Object> values = valuesOf(raw, uses, filled);
       if (patch && !raw.nullsAreWritten()) {
@@ -118,7 +124,7 @@ final class RowTyper {
           new Edit(
               patch,
               upsert,
-              patch && raw.nullsAreWritten() ? emptiedBy(raw, uses) : List.of(),
+              patch ? removedBy(raw, uses, named) : List.of(),
               revisionOf(raw),
               List.of());
       Line line = Line.of(raw.line(), (delete ? Row.deleteOf(id) : row).with(edit), named);
@@ -237,6 +243,18 @@ final class RowTyper {
     return lastNamed;
   }
 
+  private List<String> removedBy(RawRow raw, Map<String, Columns.Use> uses, Set<String> named) {
+    List<String> emptied = raw.nullsAreWritten() ? emptiedBy(raw, uses) : List.of();
+    if (raw.arrays().isEmpty()) {
+      return emptied;
+    }
+    var removed = new LinkedHashSet<>(emptied);
+    for (ObjectArray array : raw.arrays()) {
+      removed.addAll(flattening.removedWith(array, columns, named, raw.nullsAreWritten()));
+    }
+    return List.copyOf(removed);
+  }
+
   /** The fields that a patch's nulls remove. A null in place of an object removes all its keys. */
   private List<String> emptiedBy(RawRow raw, Map<String, Columns.Use> uses) {
     var emptied = new LinkedHashSet<String>();
@@ -277,6 +295,9 @@ final class RowTyper {
                         .formatted(Checks.quote(column), fields.keySet(), name));
               } else if (!filled.add(name)) {
                 throw Columns.twoColumnsFill(name);
+              }
+              if (value instanceof Cell cell && use.findsSeparatorOf(cell)) {
+                separators.requireOne(column, cell.text());
               }
               Object some = use.split(value);
               if (some != null) {

@@ -86,6 +86,10 @@ final class ShopifyRows implements RowReader {
         variants.forEach(variant -> ready.add(join(product, List.of(variant), own)));
       } else if (!product.isEmpty()) {
         requireOneEdit(product);
+        if (variants.size() > 1) {
+          doubts.accept(
+              "A product is one row, so a filter cannot ask for a pair of values in one of its variants. For that, name a variant's column with --id.");
+        }
         ready.add(join(product, product, Set.of()));
       }
     }
@@ -175,7 +179,7 @@ final class ShopifyRows implements RowReader {
               .distinct()
               .forEach(value -> row.add(column, value));
     }
-    return row.build(variants.getFirst().line());
+    return row.build(variants.getFirst().line(), false);
   }
 
   private static Predicate<String> is(Pattern key) {

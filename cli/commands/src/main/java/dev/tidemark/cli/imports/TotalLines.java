@@ -1,21 +1,16 @@
 package dev.tidemark.cli.imports;
 
-import dev.tidemark.api.Checks;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a spreadsheet's lines of totals from its rows. A product can be called Total or Soma, and a
- * stock can be the sum of those above it by chance. So a line that has an id is left out only if
- * {@code --total} names that id, its numbers add up and it ends its table. At any other line that
- * has an id and a named label, the import stops. See {@code TotalLinesTest}.
+ * Stops the import at a line that may be a spreadsheet's totals. A product can be called Total or
+ * Soma, and a stock can be the sum of those above it by chance, so no line is ever left out. See
+ * {@code TotalLinesTest}.
  */
 final class TotalLines {
   private static final Set<String> LABELS =
@@ -36,8 +31,7 @@ final class TotalLines {
   private enum Verdict {
     ROW,
     UNCLEAR_IF_LAST,
-    UNCLEAR,
-    TOTAL
+    UNCLEAR
   }
 
   /**
@@ -49,42 +43,25 @@ final class TotalLines {
    * @param areMeans whether there are only numbers, each the mean of several that differ
    */
   private record Signs(
-      long terms, long sumDigits, boolean hasWords, boolean lacksWords, boolean areMeans) {
-    /** A row's number often equals the one above it, so beside words that is no evidence. */
-    boolean addUp() {
-      return terms > (hasWords ? 1 : 0) || areMeans;
-    }
-  }
-
-  private record Total(long line, List<String> cells, int labelAt) {}
+      long terms, long sumDigits, boolean hasWords, boolean lacksWords, boolean areMeans) {}
 
   private final ReadOptions options;
-  private final List<String> named;
   private final List<String> columns;
   private final int idAt;
   private final ColumnSums sums;
   private final boolean[] hadWords;
-  private final boolean[] hadGaps;
   private boolean idsHadDigits = true;
   private boolean idsHadOneCase = true;
-
-  /** The line just above, if it was read as a row but has the form of a note. Otherwise 0. */
-  private long noteAbove;
 
   /** The refusal of a line that may be a total, should no row with numbers follow it. */
   private @Nullable ImportException unlessRowsFollow;
 
-  /** The lines that were left out since the last row or header, by their labels. */
-  private final Map<String, Total> justAbove = new LinkedHashMap<>();
-
   TotalLines(List<String> columns, int idAt, ReadOptions options) {
     this.options = options;
-    this.named = options.totals.stream().map(TotalLines::asLabel).toList();
     this.columns = columns;
     this.idAt = idAt;
     this.sums = new ColumnSums(columns.size());
     this.hadWords = new boolean[columns.size()];
-    this.hadGaps = new boolean[columns.size()];
   }
 
   /** Whether a text is what a spreadsheet calls a line of sums. */
@@ -109,44 +86,25 @@ final class TotalLines {
     return (from < to ? plain.substring(from, to) : plain.strip()).toLowerCase(Locale.ROOT);
   }
 
-  /** To be asked of every line that is not blank, in order. */
-  boolean isTotal(long line, List<String> cells) {
-    int labelAt = labelAt(cells);
+  /** To be called for every line that is not blank, in order. */
+  void check(long line, List<String> cells) {
+    if (options.noTotals) {
+      return;
+    }
     String id = idAt < cells.size() ? cells.get(idAt).strip() : "";
-    String label = labelAt < 0 ? id : cells.get(labelAt).strip();
-    Verdict verdict = judge(cells, labelAt);
-    int namedAt = namedAt(cells);
-    if (namedAt >= 0 && !canBeLeftOut(cells, namedAt)) {
-      throw namedCouldBeARow(line);
-    }
-    if (namedAt >= 0 && !isEmpty(cells, idAt) && !options.totals.contains(id)) {
-      // An id that is written in another way is another id, and may be a product's.
-      throw options.noTotals ? namedCouldBeARow(line) : refusal(line, id);
-    }
-    if (verdict == Verdict.TOTAL || namedAt >= 0) {
-      if (noteAbove > 0) {
-        throw couldBeANote(noteAbove, "above", line);
-      }
-      var total = new Total(line, cells, namedAt < 0 ? labelAt : namedAt);
-      Total twin = justAbove.put(asLabel(cells.get(total.labelAt)), total);
-      if (twin != null) {
-        requireNoId(twin);
-      }
-      sums.markSubtotal();
-      return true;
-    }
-    justAbove.values().forEach(total -> checkRowBelow(total, line, cells));
-    justAbove.clear();
-    if (verdict != Verdict.ROW && !options.noTotals) {
+    Verdict verdict = judge(cells, labelAt(cells));
+    if (verdict != Verdict.ROW) {
       unlessRowsFollow =
-          canBeLeftOut(cells, labelAt) ? refusal(line, label) : couldBeARow(line, "--no-totals");
+          new ImportException(
+              line,
+              "this looks like a line of totals. Take any totals and notes out of the input"
+                  + (isEmpty(cells, idAt) ? "" : ", or pass --no-totals if it is a row"));
       if (verdict == Verdict.UNCLEAR) {
         throw unlessRowsFollow;
       }
     } else if (awaitsMoreRows() && !isFootnote(cells)) {
       unlessRowsFollow = null;
     }
-    noteAbove = looksLikeANote(cells) ? line : 0;
     sums.add(cells);
     if (verdict == Verdict.UNCLEAR_IF_LAST) {
       sums.markSubtotal();
@@ -156,15 +114,6 @@ final class TotalLines {
     for (int at = 0; at < Math.min(cells.size(), hadWords.length); at++) {
       hadWords[at] |= hasLetter(cells.get(at));
     }
-    for (int at = 0; at < hadGaps.length; at++) {
-      hadGaps[at] |= isEmpty(cells, at);
-    }
-    return false;
-  }
-
-  /** To be called where the header is repeated, so that each joined table may end in totals. */
-  void startTable() {
-    justAbove.clear();
   }
 
   /** Whether {@link #finish} would throw now. */
@@ -177,49 +126,6 @@ final class TotalLines {
     if (unlessRowsFollow != null) {
       throw unlessRowsFollow;
     }
-  }
-
-  private void checkRowBelow(Total total, long line, List<String> cells) {
-    boolean sharesANumber =
-        IntStream.range(0, Math.min(cells.size(), total.cells.size()))
-            .filter(at -> at != idAt && at != total.labelAt)
-            .anyMatch(at -> hasDigit(total.cells.get(at)) && hasDigit(cells.get(at)));
-    if (!sharesANumber || looksLikeANote(cells)) {
-      throw couldBeANote(line, "below", total.line);
-    }
-    requireNoId(total);
-  }
-
-  /** Whether a line lacks a cell that every row above it has, and has no words but its id. */
-  private boolean looksLikeANote(List<String> cells) {
-    return sums.rows() > 0
-        && IntStream.range(0, hadGaps.length).anyMatch(at -> !hadGaps[at] && isEmpty(cells, at))
-        && !saysHowItApplies(cells)
-        && !signsOf(cells, idAt).hasWords();
-  }
-
-  /** A line that does not end its table may be a row that is a sum by chance. */
-  private void requireNoId(Total total) {
-    if (!isEmpty(total.cells, idAt)) {
-      throw namedCouldBeARow(total.line);
-    }
-  }
-
-  /** The first cell that has a label of {@code --total}, or -1. */
-  private int namedAt(List<String> cells) {
-    for (int at = 0; at < cells.size() && !named.isEmpty(); at++) {
-      if (named.contains(asLabel(cells.get(at)))) {
-        return at;
-      }
-    }
-    return -1;
-  }
-
-  private boolean canBeLeftOut(List<String> cells, int labelAt) {
-    return isEmpty(cells, idAt)
-        || ((labelAt < 0 || asLabel(cells.get(labelAt)).equals(asLabel(cells.get(idAt))))
-            && !saysHowItApplies(cells)
-            && signsOf(cells, labelAt).addUp());
   }
 
   private boolean countsRows(List<String> cells) {
@@ -257,7 +163,7 @@ final class TotalLines {
     } else if (hasId) {
       return columns.size() > 1 ? Verdict.UNCLEAR : Verdict.ROW;
     }
-    return signs.terms() > 1 ? Verdict.TOTAL : Verdict.ROW;
+    return signs.terms() > 1 ? Verdict.UNCLEAR : Verdict.ROW;
   }
 
   /** In a short file 1, 2 and 3 are usual, so such a line is a row if it has words of its own. */
@@ -320,31 +226,6 @@ final class TotalLines {
       return id.indexOf(' ') >= 0 && hasLetter(id);
     }
     return id.length() > 1 || (id.length() == 1 && id.charAt(0) > 'z');
-  }
-
-  private static ImportException refusal(long line, String label) {
-    return new ImportException(
-        line,
-        "this could be a line of totals or a row. Pass --total %s to leave it out, or --no-totals if it is a row"
-            .formatted(Checks.quote(label)));
-  }
-
-  private static ImportException couldBeANote(long line, String side, long total) {
-    return new ImportException(
-        line,
-        "this could be a note %s the totals of line %d, or a row. Take any totals and notes out of the input"
-            .formatted(side, total));
-  }
-
-  private static ImportException namedCouldBeARow(long line) {
-    return couldBeARow(line, "--no-totals in place of --total");
-  }
-
-  private static ImportException couldBeARow(long line, String flag) {
-    return new ImportException(
-        line,
-        "this has the label of a line of totals, but could be a row. Take any totals and notes out of the input, and pass "
-            + flag);
   }
 
   private static boolean hasBothCases(String id) {

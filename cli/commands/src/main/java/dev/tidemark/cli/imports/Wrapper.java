@@ -53,6 +53,13 @@ final class Wrapper {
             .formatted(names.stream().map(Checks::quote).collect(Collectors.joining(", "))));
   }
 
+  static ImportException rivals(long line, String rows, String other) {
+    return new ImportException(
+        line,
+        "both %s and %s have ids, so either could be the rows: name them with --rows"
+            .formatted(Checks.quote(rows), Checks.quote(other)));
+  }
+
   static boolean isUsual(String name) {
     return USUAL.contains(Columns.key(name));
   }
@@ -84,7 +91,7 @@ final class Wrapper {
 
   /**
    * The name of the rows, or null if nothing could be one. Those with an id come first, then the
-   * outermost that repeat or have a usual name, and of those the usual ones.
+   * outermost that repeat or have a usual name. If several with ids are left, the user must choose.
    */
   @Nullable String rows() {
     if (options.rows != null) {
@@ -95,15 +102,18 @@ final class Wrapper {
     paths = preferring(paths, path -> place(path).count > 1 || isUsual(path.getLast()));
     List<List<String>> left = paths;
     paths = preferring(paths, path -> left.stream().noneMatch(outer -> holds(outer, path)));
-    paths = preferring(paths, path -> isUsual(path.getLast()));
     List<String> names = paths.stream().map(List::getLast).distinct().toList();
     if (names.size() > 1 && hasId(paths.getFirst())) {
       throw unclear(names);
     }
-    return names.isEmpty() ? null : names.getFirst();
+    // Without ids the import will stop, and show the columns of the likeliest.
+    return names.stream()
+        .filter(Wrapper::isUsual)
+        .findFirst()
+        .orElse(names.isEmpty() ? null : names.getFirst());
   }
 
-  /** Products inside categories are the rows, and items inside a product are not. */
+  /** Products inside categories may be the rows, and items inside a product are not. */
   private static boolean holds(List<String> outer, List<String> inner) {
     return outer.size() < inner.size()
         && inner.subList(0, outer.size()).equals(outer)

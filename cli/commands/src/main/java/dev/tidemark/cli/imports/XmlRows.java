@@ -13,9 +13,10 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import javax.xml.namespace.QName;
 import javax.xml.stream.XMLInputFactory;
@@ -45,12 +46,13 @@ final class XmlRows implements RowReader {
 
   private final BitSet withRow = new BitSet();
   private final Wrapper wrapper;
-  private final Consumer<String> doubts;
   private final XMLStreamReader in;
 
-  XmlRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
+  /** Of the row that is being read, inner ones first. */
+  private List<ObjectArray> arrays = new ArrayList<>();
+
+  XmlRows(BufferedReader text, ReadOptions options) throws IOException {
     this.options = options;
-    this.doubts = doubts;
     var wrapper = new Wrapper(options);
     this.wrapper = wrapper;
     Wrapper.peek(text, start -> lookAtElements(start, wrapper));
@@ -126,7 +128,7 @@ final class XmlRows implements RowReader {
         long line = in.getLocation().getLineNumber();
         if (event == END_ELEMENT) {
           if (place != null && withId.get(path.size()) && !withRow.get(path.size())) {
-            place.passedElement(List.copyOf(path), line, doubts);
+            place.passedIdIn(List.copyOf(path), line);
           }
           path.removeLast();
         } else if (event == START_ELEMENT) {
@@ -151,6 +153,7 @@ final class XmlRows implements RowReader {
 
   private RawRow readRow(long line) throws XMLStreamException {
     var values = new ArrayList<Value>();
+    arrays = new ArrayList<>();
     read("", "", 0, values);
     var row = new RowBuilder();
     var firsts = new HashMap<String, Value>();
@@ -165,7 +168,7 @@ final class XmlRows implements RowReader {
       }
       row.add(value.column(), options.cell(value.text(), false));
     }
-    return row.build(line);
+    return new RawRow(line, row.build(line, false).values(), arrays.reversed(), false);
   }
 
   private static String below(String column, String name) {
@@ -194,7 +197,9 @@ final class XmlRows implements RowReader {
       values.add(new Value(columnBelow(column, name, whole), whole, in.getAttributeValue(i)));
     }
     int firstInner = values.size();
-    boolean isLeaf = true;
+    int firstArray = arrays.size();
+    var children = new LinkedHashMap<String, List<List<String>>>();
+    var parents = new HashSet<String>();
     boolean isMarkup = depth > 1 && Markup.isFormatting(in.getLocalName());
     boolean onlyMarkup = !column.isEmpty();
     var own = new StringBuilder();
@@ -205,8 +210,19 @@ final class XmlRows implements RowReader {
       } else if (event == START_ELEMENT) {
         String name = in.getLocalName();
         String whole = writtenBelow(written, in.getName());
-        String inner = read(columnBelow(column, in.getName(), whole), whole, depth + 1, values);
-        isLeaf = false;
+        String child = columnBelow(column, in.getName(), whole);
+        int from = values.size();
+        String inner = read(child, whole, depth + 1, values);
+        var filled = new ArrayList<String>();
+        for (Value value : values.subList(from, values.size())) {
+          if (!value.column().equals(child)) {
+            parents.add(child);
+          }
+          if (options.cell(value.text(), false) != null) {
+            filled.add(value.column());
+          }
+        }
+        children.computeIfAbsent(child, _ -> new ArrayList<>()).add(filled);
         onlyMarkup &= Markup.isFormatting(name);
         if (!column.isEmpty()) {
           boolean apart = name.equals("br") || Tag.valueOf(name).isBlock();
@@ -217,14 +233,21 @@ final class XmlRows implements RowReader {
         all.append(in.getText());
       }
     }
+    children.forEach(
+        (child, members) -> {
+          if (parents.contains(child)) {
+            arrays.add(new ObjectArray(child, members));
+          }
+        });
     if (!own.toString().isBlank()) {
       if (onlyMarkup) {
+        arrays.subList(firstArray, arrays.size()).clear();
         values.subList(firstInner, values.size()).clear();
       }
       String text = Markup.withDigitsApart((onlyMarkup ? all : own).toString()).strip();
       values.add(
           column.isEmpty() ? new Value("text", "text", text) : new Value(column, written, text));
-    } else if (isLeaf && !column.isEmpty() && !isMarkup) {
+    } else if (children.isEmpty() && !column.isEmpty() && !isMarkup) {
       values.add(new Value(column, written, ""));
     }
     return all.toString();

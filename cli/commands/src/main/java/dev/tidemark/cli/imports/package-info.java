@@ -8,11 +8,11 @@
  * Names are cut to 64 characters. {@code --rename} and {@code --ignore} also take an XML name with
  * its prefix, and a column such as {@code _delete}, which then says nothing of its line.
  *
- * <p><b>Tables.</b> The header must be in the first 20 lines. A second, different header is refused
- * if it repeats several of the first one's names, or has usual ones such as {@code sku} and {@code
- * name}. {@code --format csv} says that such a line is a row, and that a quoted value may have
- * lines that look like rows. A patch of Shopify variants shares only the product's usual columns,
- * such as the title, among them.
+ * <p><b>Tables.</b> The header must be in the first 20 lines, unless {@code --header-line} names
+ * it. A second, different header is refused if it repeats several of the first one's names, or has
+ * usual ones such as {@code sku} and {@code name}. {@code --format csv} says that such a line is a
+ * row, and that a quoted value may have lines that look like rows. A patch of Shopify variants
+ * shares only the product's usual columns, such as the title, among them.
  *
  * <p><b>Values.</b> A unit is dropped if the header names it, as in {@code Weight (kg)}, and
  * otherwise makes the column a keyword. A code that a spreadsheet rounded, such as {@code

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The conventions and shapes of shops' exports. */
 class ExportsTest extends FilesTest {
@@ -42,9 +43,7 @@ class ExportsTest extends FilesTest {
         arguments(
             "{'id':1,'title':'The <b>x</b> tag &amp; more'}",
             "1 {'title':'The <b>x</b> tag &amp; more'}"),
-        arguments(
-            "id,created,stock,miles\n1,45500.5,4.0,45500\n",
-            "1 {'created':'2024-07-27T12:00','stock':4,'miles':45500.0}"),
+        arguments("id,stock,miles\n1,4.0,45500\n", "1 {'stock':4,'miles':45500.0}"),
         arguments("id,tags\n1,new|oak\n", "1 {'tags':['new','oak']}"),
         arguments(
             "id,title,description\n1,Salt &amp; <b>pepper</b>,Cr&egrave;me<br>jug<style>p{top:0}</style>\n2,R&D,a < b\n",
@@ -86,10 +85,37 @@ class ExportsTest extends FilesTest {
             "1 {'description':'Salt & oil'}"),
         arguments("id,from\n1,0000-00-00\n2,2026年3月5日\n", "1 {}|2 {'from':'2026-03-05'}"),
         arguments("Prices\nid,'Price\n(incl. VAT)'\n1,9.5\n", "1 {'price_incl_vat':9.5}"),
-        arguments(
-            "id,title,price\n1,Mug,$4\n2,Jug,$5\n,Total,$9\n",
-            "1 {'title':'Mug','price':4.0}|2 {'title':'Jug','price':5.0}"),
         arguments("id,title\n1,Mug\nTotal,Cereal\n", "1 {'title':'Mug'}|Total {'title':'Cereal'}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "静音ワイヤレスマウス, キーボード",
+    "鼠标, 无线键盘",
+    "USB充電器, まくら",
+    "โต๊ะไม้สัก, เก้าอี้สำนักงาน",
+    "ໂຕະໄມ້, ຕັ່ງນັ່ງ",
+    "តុឈើ, កៅអីការិយាល័យ",
+    "သစ်သားစားပွဲ, ကုလားထိုင်",
+    "लकड़ी की मेज़, नीली सूती साड़ी"
+  })
+  void phrasesAreTextInAnyScript(String one, String other) throws IOException {
+    try (RowSource source =
+        open(
+            "id,x,same,ブランド,size2\n1,%1$s,%1$s,%1$s,10万円\n2,%2$s,%1$s,%2$s,20万円\n"
+                .formatted(one, other))) {
+      assertThat(source.inferFields(List.of()))
+          .extracting(Field::type)
+          .containsExactly(FieldType.TEXT, FieldType.KEYWORD, FieldType.KEYWORD, FieldType.KEYWORD);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"商品名", "商品名称", "产品名称", "商品標題", "상품명", "ชื่อสินค้า"})
+  void soIsAColumnOfNamesThatVariantsRepeat(String column) throws IOException {
+    try (RowSource source = open("id," + column + "\n1,水筒\n2,水筒\n3,水筒\n")) {
+      assertThat(source.inferFields(List.of())).containsExactly(Field.of(column, FieldType.TEXT));
+    }
   }
 
   @Test
@@ -112,7 +138,7 @@ class ExportsTest extends FilesTest {
           """
           id,price      | 1,from 5 to 9 | price is a keyword
           id,rooms      | 1,'hall,loft' | --split rooms
-          id,name,price | 1,Mug,4/2,Jug,5/,Sum,9 | Line 4 is a sum of the others, and is left out
+          Handle,Variant SKU | cap,S/cap,M | pair of values in one of its variants
           """)
   void saysWhatItCouldNotTell(String header, String lines, String doubt) throws IOException {
     read(header + "\n" + lines.replace('/', '\n') + "\n");
@@ -123,11 +149,11 @@ class ExportsTest extends FilesTest {
   static Stream<Arguments> wrappers() {
     return Stream.of(
             "{'meta':{'n':2},'data':{'articles':[{'id':'a','t':'x'},{'id':'b','t':'y'}]},'next':null}",
-            "{'links':[{'rel':'self'}],'tags':[{'id':1}],'items':[{'id':'a','t':'x'},{'id':'b','t':'y'}]}",
+            "{'links':[{'rel':'self'}],'items':[{'id':'a','t':'x'},{'id':'b','t':'y'}]}",
             "<export><made>today</made><artikel id='a'><t>x</t></artikel><artikel id='b' t='y'/></export>",
-            "<shop><id>7</id><categories><category id='1'/><category id='2'/></categories>"
+            "<shop><id>7</id>"
                 + "<offers><offer id='a'><t>x</t></offer><offer id='b'><t>y</t></offer></offers></shop>",
-            "<all><group id='1'><product id='a' t='x'/></group><group id='2'><product id='b' t='y'/></group></all>")
+            "<all><group><product id='a' t='x'/></group><group><product id='b' t='y'/></group></all>")
         .map(file -> arguments(file, "a {'t':'x'}|b {'t':'y'}"));
   }
 
@@ -175,14 +201,14 @@ class ExportsTest extends FilesTest {
   void anObjectKeyedByIdsHoldsRows() throws IOException {
     String rows = "{'a':{'t':'x','size':{'w':'s'}},'b':{'t':'y'}}";
     List<String> meant = List.of("a {'t':'x','size.w':'s'}", "b {'t':'y'}");
-    assertThat(read(rows)).isEqualTo(meant);
+    assertThat(read(rows, "--rows=.")).isEqualTo(meant);
     assertThat(doubts)
         .contains("The rows are the values of the object, and its keys are their ids.");
-    assertThat(read(rows, "--id=sku")).isEqualTo(meant);
-    assertThat(read("{'meta':{'n':2},'data':" + rows + ",'more':{'a':{'t':'z'}}}"))
+    assertThat(read(rows, "--rows=.", "--id=sku")).isEqualTo(meant);
+    assertThat(read("{'meta':{'n':2},'data':" + rows + ",'more':{'a':{'t':'z'}}}", "--rows=data"))
         .isEqualTo(meant);
-    assertThat(read("{'brands':[{'id':'k'}],'products':" + rows + "}")).isEqualTo(meant);
-    assertThat(read("{'products':{'a':{'t':'x'}}}")).containsExactly("a {'t':'x'}");
+    assertThat(read("{'products':{'a':{'t':'x'}}}", "--rows=products"))
+        .containsExactly("a {'t':'x'}");
     assertThat(read("{'-Nx':{'id':'a','v':[{'id':'s'}]},'-Ny':{'id':'b'}}"))
         .containsExactly("a {'v.id':'s'}", "b {}");
   }
@@ -193,8 +219,10 @@ class ExportsTest extends FilesTest {
     for (int i = 1; i <= 3_000; i++) {
       file.append("'p%d':{'t':'%s'},".formatted(i, "x".repeat(500)));
     }
-    assertThat(read(file + "'last':{'t':'y'}}")).hasSize(3_001).endsWith("last {'t':'y'}");
-    assertThatThrownBy(() -> read(file + "\n'count':3000}"))
+    assertThat(read(file + "'last':{'t':'y'}}", "--rows=."))
+        .hasSize(3_001)
+        .endsWith("last {'t':'y'}");
+    assertThatThrownBy(() -> read(file + "\n'count':3000}", "--rows=."))
         .hasMessage("line 2: expected a JSON object");
   }
 
@@ -214,7 +242,7 @@ class ExportsTest extends FilesTest {
     assertThatThrownBy(() -> read(two)).hasMessageContaining("\"en\", \"de\": name them");
     assertThat(read(two, "--rows=de")).containsExactly("a {'t':'u'}", "b {'t':'v'}");
     String nested = "{'a':{'t':'x','skus':[{'id':'s'}]},'b':{'t':'y'}}";
-    assertThatThrownBy(() -> read(nested)).hasMessageContaining("\".\", \"skus\": name them");
+    assertThatThrownBy(() -> read(nested)).hasMessageContaining("\".\", \"a.skus\": name them");
     assertThat(read(nested, "--rows=."))
         .containsExactly("a {'t':'x','skus.id':'s'}", "b {'t':'y'}");
     assertThat(read("{'data':[{'id':'a'}],'links':{'up':{'to':'x'},'next':{'to':'y'}}}"))

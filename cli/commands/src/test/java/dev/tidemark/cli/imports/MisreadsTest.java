@@ -233,7 +233,7 @@ class MisreadsTest extends FilesTest {
   void aValueThatShowsAnEarlierGuessWrongStopsAStream(
       String usual, String first, String second, String flag) {
     String text =
-        "id\tx\n" + ("f\t" + usual + "\n").repeat(MANY) + "a\t%s\nb\t%s\n".formatted(first, second);
+        "id,x\n" + ("f," + usual + "\n").repeat(MANY) + "a,'%s'\nb,'%s'\n".formatted(first, second);
     assertThatThrownBy(() -> pipe(text)).hasMessageContainingAll("line " + (MANY + 3), flag);
   }
 
@@ -276,12 +276,6 @@ class MisreadsTest extends FilesTest {
     assertThat(read("Handle,Variant SKU,Vendor\nx,a,Elm\nx,b,\nx,c,Elm\n", "--id=Variant SKU"))
         .hasSize(3)
         .allMatch(row -> row.contains("Elm"));
-  }
-
-  @Test
-  void columnsThatLookLikeKeyedRowsAreRefused() {
-    assertThatThrownBy(() -> read("{'title':{'a':'Oak','b':'Elm'},'brand':{'a':'X','b':'Y'}}"))
-        .hasMessageContaining("--rows");
   }
 
   @Test
@@ -482,7 +476,7 @@ class MisreadsTest extends FilesTest {
   @KnownBug(
       id = "CLI-29",
       fails = "Expecting code to raise a throwable",
-      limit = "import.md#what-it-reads")
+      limit = "import.md#what-it-cannot-tell")
   void aJoinedHeaderThatSharesFewNamesIsKnownToo() {
     assertThatThrownBy(() -> read("id,title,brand\na,Oak,Elm\narticle,maker,title\nb,Elm,Ash\n"))
         .hasMessageContaining("another file");
@@ -494,7 +488,10 @@ class MisreadsTest extends FilesTest {
         "id,title,brand,size/A-1,Oak,Elm,4/nummer,marke,titel,weite/B-1,Elm,Ash,5",
         "id,size,code/oak,42,1/tuote,koodi,koko/ash,2,38"
       })
-  @KnownBug(id = "CLI-29", fails = "Expecting code to raise a throwable")
+  @KnownBug(
+      id = "CLI-29",
+      fails = "Expecting code to raise a throwable",
+      limit = "import.md#what-it-cannot-tell")
   void soIsOneBelowASingleRowOfNumbers(String table) throws IOException {
     String file = table.replace('/', '\n');
 
@@ -540,12 +537,6 @@ class MisreadsTest extends FilesTest {
     assertThat(read(file, "--rows=product")).isNotEmpty();
   }
 
-  @Test
-  void oneElsewhereIsNamed() throws IOException {
-    read("<r><products><product id='1' t='x'/></products><sets><set id='2' t='y'/></sets></r>");
-    assertThat(doubts).contains("The rows are the <product>, so <set> is left out.");
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -569,8 +560,8 @@ class MisreadsTest extends FilesTest {
   }
 
   @Test
-  void aHeaderBelowAnotherIsTakenIfItsIdIsNamed() throws IOException {
-    assertThat(read("Number,Count\nid,n\n1,2\n", "--id=id")).hasSize(1);
+  void aHeaderBelowAnotherIsTakenIfItsLineIsNamed() throws IOException {
+    assertThat(read("Number,Count\nid,n\n1,2\n", "--header-line=2")).hasSize(1);
   }
 
   @Test

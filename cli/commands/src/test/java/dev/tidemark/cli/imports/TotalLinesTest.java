@@ -2,7 +2,6 @@ package dev.tidemark.cli.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.known.KnownBug;
 import java.io.BufferedReader;
@@ -33,15 +32,12 @@ class TotalLinesTest extends FilesTest {
         "id,title,stock,_revision/a,Oak,1,1/b,Ash,2,1/Total,,3,2",
         "id,title,stock/a,Oak,4/b,Ash,5/Subtotal,,9/,,/Total,,9"
       })
-  void sumsAreLeftOutOnceTheyAreNamedAsTheRefusalSays(String table) throws IOException {
+  void aLineOfSumsStopsTheImportUntilItIsTakenOut(String table) throws IOException {
+    String rows = String.join("/", List.of(table.split("/", -1)).subList(0, 3));
     for (String mode : MODES) {
-      Throwable refusal = catchThrowable(() -> ids(table, mode, "--format=CSV"));
-      assertThat(refusal).hasMessageContainingAll("line 4", "--total", "--no-totals");
-      String label = refusal.getMessage().replaceAll(".*--total .(.*). to leave.*", "$1");
-      doubts.clear();
-
-      assertThat(ids(table, mode, "--total=" + label, "--total=Total")).containsExactly("a", "b");
-      assertThat(doubts).anyMatch(each -> each.endsWith("a sum of the others, and is left out."));
+      assertThatThrownBy(() -> ids(table, mode, "--format=CSV"))
+          .hasMessageContainingAll("line 4", "out of the input", "--no-totals");
+      assertThat(ids(rows, mode)).containsExactly("a", "b");
     }
   }
 
@@ -105,36 +101,6 @@ class TotalLinesTest extends FilesTest {
     }
   }
 
-  @Test
-  void eachGroupMayHaveItsOwnTotal() throws IOException {
-    String table =
-        "id,title,stock/a,Oak,4/b,Ash,5/Total,,9/id,title,stock/c,Elm,1/d,Fir,2/Total,,3";
-
-    assertThat(ids(table, "--total=Total")).containsExactly("a", "b", "c", "d");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id,title,price,stock/a,Oak,4,1/b,Ash,5,2/Total,Cereal,3.5,70",
-        "id,title,stock/Total,Cereal,7/a,Oak,4/b,Ash,5/Total,,16",
-        "id,title,stock/a,Oak,4/Total,Cereal,4/b,Ash,5",
-        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9/Total,,18",
-        "id,title,stock/a,Oak,4/b,Ash,5/Total,,7",
-        "id,stock/a,4/Total,7/b,5/Total,16",
-        "id,stock,_delete/a,4,/b,5,/Total,9,true",
-        "id,brand,pack/A-1,Shell,1/A-2,Elf,1/A-3,Total,2/A-4,Elf,9000/Total,,9004",
-        "id,brand,pack/0,Shell,1/1,Elf,1/2,Total,2/3,Elf,9000/Total,,9004",
-        "id,title,pack/a,Oak,1/b,Ash,1/Total,Cereal,2/c,Elm,9000/Total,,9004",
-        "id,title/a,Oak/Total,Cereal"
-      })
-  void aRowWhoseIdIsTheNamedLabelStopsTheImport(String table) {
-    for (String mode : MODES) {
-      assertThatThrownBy(() -> ids(table, mode, "--total=Total"))
-          .hasMessageContainingAll("could be a row", "--no-totals");
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -144,70 +110,37 @@ class TotalLinesTest extends FilesTest {
         "id,title,stock/OAK,Oak,1/ASH,Ash,2/Kokku,Kõik,3"
       })
   void aLastLineThatAddsUpUnderAnIdUnlikeTheOthersStopsTheImport(String table) throws IOException {
-    String label = table.replaceAll(".*/([^,]*),.*", "$1");
-
-    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 4", "--total", label);
-    assertThat(ids(table, "--total=" + label)).hasSize(2);
+    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 4", "--no-totals");
     assertThat(ids(table, "--no-totals")).hasSize(3);
   }
 
-  @Test
-  void aTotalWithoutAnIdCannotBeARow() throws IOException {
-    assertThat(ids("title,id,stock/Oak,a,4/Ash,b,5/Total,,9")).containsExactly("a", "b");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "title,id,stock/Oak,a,4/Ash,b,5/Total,,9",
+        "id,title,stock/a,Oak,4/b,Ash,5/,Total,9/c,Elm,1",
+        "id,title,stock/a,Oak,4/b,Ash,5/,Total,9/Items,in all,2"
+      })
+  void aTotalWithoutAnIdIsNotLeftOutEither(String table) {
+    for (String mode : MODES) {
+      assertThatThrownBy(() -> ids(table, mode)).hasMessageContainingAll("line 4", "totals");
+      assertThatThrownBy(() -> ids(table, mode, "--no-totals"))
+          .hasMessageContainingAll("line 4", "no id");
+    }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"Total,3,60.75,EUR", "Total,3,20.25,", "Jumlah,3,60.75,"})
   void aTotalThatHasTheCountOfRowsAsItsIdReplacesNoRow(String total) {
     String table = "name,id,price,currency/Oak,1,10.25,EUR/Ash,2,20.50,EUR/Elm,3,30,EUR/" + total;
-    String label = total.substring(0, total.indexOf(','));
 
-    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 5", "could be a row");
-    assertThatThrownBy(() -> ids(table, "--total=" + label))
-        .hasMessageContainingAll("line 5", "could be a row");
+    assertThatThrownBy(() -> ids(table)).hasMessageContainingAll("line 5", "totals");
   }
 
   @Test
-  void aLabelLeavesOutNoRowThatHasItAsAValue() throws IOException {
-    String table = "brand,id,stock/Shell,a,4/Total,b,5/Total,c,2/Elf,d,1/Total,,12";
-
-    assertThatThrownBy(() -> ids(table, "--total=Total"))
-        .hasMessageContainingAll("line 3", "could be a row", "--no-totals in place of --total");
-    assertThat(ids(table, "--no-totals")).containsExactly("a", "b", "c", "d");
-    assertThat(ids(table)).containsExactly("a", "b", "c", "d");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,-,77",
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77",
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77/Printed on Monday,,",
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,-,77/Elm,c,1",
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,2 items,77/Elm,c,1",
-        "title,id,stock/Oak,a,4/Ash,b,5/Total,all,77/Elm,c,1",
-        "id,brand,title,stock/0,Shell,Oil,1/1,Elf,Oil,1/2,Total,Oil,2",
-        "id,brand,title,stock/7,Shell,Oil,1/8,Elf,Oil,1/2,Total,Oil,2",
-        "id,stock/Advil,4/Bayer,5/Total,9/Zinc,1",
-        "id,stock/Advil,1/Bayer,1/Total,2/Zinc,9000/Total,9004",
-        "id,pack,stock/Advil,1,4000/Bayer,1,5000/Total,2,1/Total,4,9001",
-        "id,title,stock/a,Oak,4/b,Ash,5/Total,Cereal,9/,Total,18"
-      })
-  void aNamedLineThatCouldBeEitherStopsTheImport(String table) {
-    assertThatThrownBy(() -> ids(table, "--total=Total"))
-        .hasMessageContainingAll("line 4", "could be a row", "--no-totals");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"TOTAL", "Total:", "Total\u00a0", "total\u202f:", "*Total*"})
-  void aNamedLabelCountsHoweverItIsWritten(String label) throws IOException {
-    String rows = "title,id,stock/Oak,a,4/Ash,b,5/";
-    for (String end : List.of("%s,-,77", "Cereal,%s,77", ",%s,9", "%s,c,1/Total,Total,10")) {
-      assertThatThrownBy(() -> ids(rows + end.formatted(label), "--total=Total"))
-          .hasMessageContainingAll("line 4", "a row", "--no-totals");
-    }
-    assertThat(ids(rows + label + ",,77", "--total=Total")).containsExactly("a", "b");
-    assertThat(ids(rows + "," + label + ",9", "--total=" + label)).containsExactly("a", "b");
+  void aLabelMayBeARowsValue() throws IOException {
+    assertThat(ids("brand,id,stock/Shell,a,4/Total,b,5/Total,c,2/Elf,d,1"))
+        .containsExactly("a", "b", "c", "d");
   }
 
   @ParameterizedTest
@@ -218,75 +151,9 @@ class TotalLinesTest extends FilesTest {
   }
 
   @Test
-  void aNamedLabelCountsInAnyColumn() throws IOException {
-    assertThat(ids("id,title,stock/7,Oak,4/8,Ash,5/,Semua,9", "--total=Semua")).hasSize(2);
-    assertThatThrownBy(() -> ids("id,title,stock/7,Oak,4/8,Ash,5/2,Semua,9", "--total=Semua"))
-        .hasMessageContainingAll("line 4", "could be a row");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Total,,9/Printed on Monday,,",
-        "Total,,9/,,/Source: the warehouse,,",
-        ",Total,9/Printed on Monday,,",
-        ",Total,9/Printed on,3 May,",
-        ",Total,9/Items listed,,2",
-        ",Total,9/Chairs,,/c,Elm,1"
-      })
-  void aNoteBelowATotalIsNoRow(String end) {
-    String table = "id,title,stock/a,Oak,4/b,Ash,5/" + end;
-    String line = end.contains("/,,/") ? "line 6" : "line 5";
-
-    for (String mode : List.of("--id=id", "--upsert", "--no-totals")) {
-      assertThatThrownBy(() -> ids(table, mode, "--total=Total"))
-          .hasMessageContainingAll(line, "could be a note", "out of the input");
-    }
-  }
-
-  @Test
-  void aDigitInItsLabelIsNoNumberOfATotal() {
-    String table = "id,title,stock/a,Oak,4/b,Ash,5/,Q1 Total,9/Printed on,3 May,";
-
-    assertThatThrownBy(() -> ids(table, "--total=Q1 Total"))
-        .hasMessageContainingAll("line 5", "could be a note");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id,title,stock/a,Oak,4/b,Ash,5/Prices include VAT,,/Total,,9",
-        "id,title,stock/a,Oak,4/b,Ash,5/Items listed,,2/,Total,9",
-        "id,stock/a,4/b,5/Prices include VAT,/Total,9"
-      })
-  void aNoteAboveATotalIsNoRow(String table) {
-    assertThatThrownBy(() -> ids(table, "--total=Total"))
-        .hasMessageContainingAll("line 4", "could be a note", "out of the input");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id,note,stock/a,,4/b,new,5/c,,1/,Total,10/d,,2",
-        "id,title,stock/a,Oak,4/b,Ash,5/c,Elm,/,Total,9/d,Fir,2",
-        "id,title,note,stock/a,Oak,new,4/b,Ash,new,5/c,Elm,,1/,Total,,10/d,Fir,,2",
-        "id,title,stock,_delete/a,Oak,4,/b,Ash,5,/c,,,1/,Total,9,/d,Fir,2,"
-      })
-  void rowsBesideATotalMayHaveEmptyCells(String table) throws IOException {
-    assertThat(ids(table, "--total=Total")).containsExactly("a", "b", "c", "d");
-  }
-
-  @Test
-  @KnownBug(id = "IMPORT-17", fails = "Expecting code to raise a throwable")
-  void aNoteThatHasTheFormOfARowStopsTheImport() {
-    assertThatThrownBy(() -> ids("id,title,stock/a,Oak,4/b,Ash,5/,Total,9/Items,in all,2"))
-        .hasMessageContainingAll("line 5", "could be a note");
-  }
-
-  @Test
-  void rowsMayFollowASubtotalThatHasNoId() throws IOException {
-    assertThat(ids("id,title,stock/a,Oak,4/b,Ash,5/,Total,9/c,Elm,1/d,Fir,2/,Total,3"))
-        .containsExactly("a", "b", "c", "d");
+  @KnownBug(id = "IMPORT-17", fails = "Items", limit = "import.md#what-it-cannot-tell")
+  void aNoteThatHasTheFormOfARowIsNotImported() throws IOException {
+    assertThat(ids("id,title,stock/a,Oak,4/b,Ash,5/Items,in all,2")).doesNotContain("Items");
   }
 
   @Test
@@ -341,7 +208,7 @@ class TotalLinesTest extends FilesTest {
   }
 
   @Test
-  @KnownBug(id = "CLI-38", fails = "jumlah", limit = "import.md#what-it-reads")
+  @KnownBug(id = "CLI-38", fails = "jumlah", limit = "import.md#what-it-cannot-tell")
   void aTotalThatLooksJustLikeARowIsNotImported() throws IOException {
     assertThat(ids("id,title,stock/oak,Oak,1/ash,Ash,2/jumlah,Semua,3")).doesNotContain("jumlah");
   }
