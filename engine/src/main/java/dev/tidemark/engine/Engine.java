@@ -11,10 +11,6 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -185,29 +181,12 @@ public interface Engine {
   /** Checks that an index object from outside is one that {@link #writeIndex} could have given. */
   void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values);
 
-  /** Opens a file that holds just this object's bytes, and checks its length and checksum. */
-  OpenObject open(Path file, StoredObject object) throws IOException;
-
-  /** Opens a file that this process has checked before, for one page of a pinned cursor. */
-  default OpenObject reopen(Path file, StoredObject object) throws IOException {
-    return open(file, object);
-  }
-
   /**
-   * Opens an object in a buffer, on the heap or mapped, and checks its length and checksum. The
-   * caller keeps the bytes as they are until it has closed the result.
+   * Opens an object in a buffer, on the heap or outside it, and checks its length and checksum. The
+   * caller keeps the bytes as they are until it has closed the result. They are part of the
+   * object's charge, so read them in place.
    */
-  default OpenObject open(ByteBuffer bytes, StoredObject object) throws IOException {
-    Path file = Files.createTempFile("tidemark-", ".object");
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      for (ByteBuffer rest = bytes.duplicate(); rest.hasRemaining(); ) {
-        channel.write(rest);
-      }
-      return open(file, object);
-    } finally {
-      Files.delete(file);
-    }
-  }
+  OpenObject open(ByteBuffer bytes, StoredObject object) throws IOException;
 
   /**
    * Joins open objects into the views of {@code shards}. The slice owns none of them: the caller

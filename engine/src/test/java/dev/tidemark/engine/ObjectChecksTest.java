@@ -18,8 +18,6 @@ import dev.tidemark.model.Version;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,8 +58,8 @@ class ObjectChecksTest extends ShelfTest {
     for (StoredObject object : oak.objects()) {
       byte[] bytes = shelf.bytes(object);
       bytes[bytes.length / 2] ^= 1;
-      Path file = Files.write(folder.resolve("flipped"), bytes);
-      assertThatThrownBy(() -> shelf.engine.open(file, object)).hasMessageContaining("checksum");
+      assertThatThrownBy(() -> shelf.engine.open(ByteBuffer.wrap(bytes), object))
+          .hasMessageContaining("checksum");
     }
   }
 

@@ -19,7 +19,9 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +30,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -40,6 +44,7 @@ final class Shelf implements AutoCloseable {
   BuildRules rules;
 
   private final Path folder;
+  private final Map<StoredObject, Arena> arenas = new ConcurrentHashMap<>();
   private final Map<String, byte[]> files = new HashMap<>();
   private final Map<StoredObject, OpenObject> open = new HashMap<>();
   private List<Piece> summary = List.of();
@@ -260,11 +265,22 @@ final class Shelf implements AutoCloseable {
 
   private OpenObject load(StoredObject object) {
     try {
-
-      return engine.open(
-          Files.write(Files.createTempFile(folder, "object", ""), bytes(object)), object);
+      return openOffHeap(object, bytes(object));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** As in a node, its bytes cannot be read once it has been freed. */
+  @SuppressWarnings("MustBeClosedChecker")
+  OpenObject openOffHeap(StoredObject object, byte[] bytes) throws IOException {
+    Path file = Files.write(Files.createTempFile(folder, "object", ""), bytes);
+    Arena arena = Arena.ofShared();
+    arenas.put(object, arena);
+    try (FileChannel channel = FileChannel.open(file)) {
+      return engine.open(
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes.length, arena).asByteBuffer(),
+          object);
     }
   }
 
@@ -274,6 +290,7 @@ final class Shelf implements AutoCloseable {
     pieces.forEach(piece -> piece.content().objects().forEach(unused::remove));
     for (StoredObject object : unused) {
       open.remove(object).close();
+      Optional.ofNullable(arenas.remove(object)).ifPresent(Arena::close);
     }
   }
 

@@ -15,7 +15,6 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +105,7 @@ class SmallHeapTest {
             shelf.seal(new RowParser(shelf.spec()).parseLines(batch));
             moveOffHeap(shelf);
           }
-          openOffHeap(shelf, folder);
+          openOffHeap(shelf);
         }
         case OPEN_PATCHES_OF_LARGE_TEXTS -> {
           shelf.rules =
@@ -120,7 +119,7 @@ class SmallHeapTest {
           }
           write(shelf, 0, 4, _ -> "'_patch':true,'note':'new'");
           moveOffHeap(shelf);
-          IntStream.range(0, 2).parallel().forEach(_ -> openOffHeap(shelf, folder));
+          IntStream.range(0, 2).parallel().forEach(_ -> openOffHeap(shelf));
         }
       }
     }
@@ -213,14 +212,13 @@ class SmallHeapTest {
     shelf.pieces.forEach(piece -> shelf.put(piece.content().rows().file(), new byte[0]));
   }
 
-  /** As a node does, which maps what it builds. */
-  private static void openOffHeap(Shelf shelf, Path folder) {
+  /** As a node does, which keeps what it builds outside the heap. */
+  private static void openOffHeap(Shelf shelf) {
     PatchStore files =
         (piece, objects) -> {
           var open = new ArrayList<OpenObject>();
           for (byte[] bytes : objects) {
-            Path file = Files.write(Files.createTempFile(folder, "patched", ""), bytes);
-            open.add(shelf.engine.open(file, piece.content().objects().get(open.size())));
+            open.add(shelf.openOffHeap(piece.content().objects().get(open.size()), bytes));
           }
           return open;
         };

@@ -26,16 +26,11 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,33 +182,8 @@ public final class FlatEngine implements Engine {
   }
 
   @Override
-  public OpenObject open(Path file, StoredObject object) throws IOException {
-    return map(file, object, bytes -> requireIntact(object, bytes));
-  }
-
-  @Override
-  public OpenObject reopen(Path file, StoredObject object) throws IOException {
-    require(Files.size(file) == object.length(), "a file has lost some of its bytes");
-    return map(file, object, UnaryOperator.identity());
-  }
-
-  @SuppressWarnings("MustBeClosedChecker") // The object that is returned closes the arena.
-  private static OpenObject map(Path file, StoredObject object, UnaryOperator<ByteBuffer> check)
-      throws IOException {
-    Arena arena = Arena.ofShared();
-    try (FileChannel channel = FileChannel.open(file)) {
-      ByteBuffer bytes =
-          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer();
-      return FlatObject.of(object, check.apply(bytes), arena);
-    } catch (IOException | RuntimeException | Error e) {
-      arena.close();
-      throw e;
-    }
-  }
-
-  @Override
   public OpenObject open(ByteBuffer bytes, StoredObject object) {
-    return FlatObject.of(object, requireIntact(object, bytes), null);
+    return FlatObject.of(object, requireIntact(object, bytes));
   }
 
   @Override

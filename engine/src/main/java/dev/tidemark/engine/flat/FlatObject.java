@@ -2,7 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.StoredObject;
-import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,39 +11,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index null for layers, and for rows, which can be read only once their collection is known
  * @param summary null for anything else
- * @param arena the mapping that it owns, if any
+ * @param scope of its bytes
  */
 record FlatObject(
     StoredObject object,
     ByteBuffer bytes,
     @Nullable IndexObject index,
     @Nullable TermCounts summary,
-    @Nullable Arena arena)
+    MemorySegment.Scope scope)
     implements OpenObject {
 
   /** Checks the format of bytes whose checksum is right. */
-  static FlatObject of(StoredObject object, ByteBuffer bytes, @Nullable Arena arena) {
+  static FlatObject of(StoredObject object, ByteBuffer bytes) {
+    MemorySegment.Scope scope = MemorySegment.ofBuffer(bytes).scope();
     if (TermCounts.isAtStartOf(bytes)) {
-      return new FlatObject(object, bytes, null, new TermCounts(bytes), arena);
+      return new FlatObject(object, bytes, null, new TermCounts(bytes), scope);
     }
     if (LayersObject.isAtStartOf(bytes)) {
-      return new FlatObject(object, bytes, null, null, arena);
+      return new FlatObject(object, bytes, null, null, scope);
     }
     if (RowsHeader.isAtStartOf(bytes)) {
       RowsHeader.read(bytes);
-      return new FlatObject(object, bytes, null, null, arena);
+      return new FlatObject(object, bytes, null, null, scope);
     }
-    return new FlatObject(object, bytes, IndexObject.read(bytes), null, arena);
+    return new FlatObject(object, bytes, IndexObject.read(bytes), null, scope);
   }
 
   boolean isOpen() {
-    return arena == null || arena.scope().isAlive();
+    return scope.isAlive();
   }
 
   @Override
-  public void close() {
-    if (arena != null && isOpen()) {
-      arena.close();
-    }
-  }
+  public void close() {}
 }

@@ -162,11 +162,22 @@ public final class EngineProcess implements AutoCloseable {
     return Stream.concat(Stream.of(process.toHandle()), children.stream()).toList();
   }
 
-  /** Their resident memory, or 0 where there is no {@code /proc}. */
-  public long residentBytes() {
-    return processes().stream()
-        .flatMap(each -> proc(each, "status"))
-        .filter(line -> line.startsWith("VmRSS:"))
+  /**
+   * Bytes of memory.
+   *
+   * @param shared those of the resident ones that are pages of files in memory
+   */
+  record Memory(long resident, long shared) {}
+
+  /** Of all its processes, or none where there is no {@code /proc}. */
+  Memory memory() {
+    List<String> status = processes().stream().flatMap(each -> proc(each, "status")).toList();
+    return new Memory(bytesOf(status, "VmRSS:"), bytesOf(status, "RssShmem:"));
+  }
+
+  private static long bytesOf(List<String> status, String key) {
+    return status.stream()
+        .filter(line -> line.startsWith(key))
         .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
         .sum();
   }

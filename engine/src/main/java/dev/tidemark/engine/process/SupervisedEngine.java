@@ -40,7 +40,7 @@ public final class SupervisedEngine implements AutoCloseable {
   private static final long FIRST_RETRY_MS = 1_000;
   private static final int MENDING_THREADS = 4;
 
-  /** Makes sure that an object's file is whole, and fetches it again if it is not. */
+  /** Makes sure that an object's file is whole, and makes it again if it is not. */
   public interface Mender {
     void mend() throws IOException;
   }
@@ -86,6 +86,9 @@ public final class SupervisedEngine implements AutoCloseable {
 
     /** The most that it has been charged at once, since few runtimes give freed pages back. */
     long peakCharge;
+
+    /** What it took beside its files when it was last looked at. */
+    volatile long ownBytes;
 
     final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
@@ -135,6 +138,25 @@ public final class SupervisedEngine implements AutoCloseable {
   /** Completes once it has a process, which may still be loading. */
   public synchronized CompletableFuture<?> started() {
     return run.process.hasEnded() ? run.replaced.copy() : CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * Why it may not have files of so many bytes in all for these charges, if it may not. Its files
+   * are in memory whether or not it maps them. A kill would free none, so further loads wait.
+   */
+  public synchronized Optional<String> lackOfRoom(long fileBytes, long charges) {
+    long charged = Math.max(run.peakCharge, charges);
+    if (run.ownBytes + fileBytes <= charged + settings.allowanceBytes()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("takes %d MiB beside files of %d MiB, over their charges of %d MiB and its allowance of %d"
+                + " MiB. A charge must include its file: until it does, raise --engine-allowance")
+            .formatted(
+                run.ownBytes >> 20,
+                fileBytes >> 20,
+                charged >> 20,
+                settings.allowanceBytes() >> 20));
   }
 
   /** If this fails, the object is not loaded. {@code mender} runs before each repeated load. */
@@ -241,9 +263,8 @@ public final class SupervisedEngine implements AutoCloseable {
   }
 
   /**
-   * Gives a new process what the last one held, until it takes it. A file may have been damaged
-   * since its first load, and the engine would answer from it ({@code OwnEngineTest}). While one
-   * cannot be mended or is refused, only the views that have it wait.
+   * Gives a new process what the last one held, until it takes it. While a file cannot be mended or
+   * is refused, only the views that have it wait.
    */
   private synchronized CompletableFuture<RawJson> repeated(
       Run to, EngineCall call, Mender mender, List<String> waiting) {
@@ -342,7 +363,9 @@ public final class SupervisedEngine implements AutoCloseable {
     } else {
       String slow = overdue(watched.process, settings.patience().dividedBy(4));
       slowAt = slow == null ? null : "is slow to answer a call of " + slow;
-      long resident = watched.process.residentBytes();
+      EngineProcess.Memory memory = watched.process.memory();
+      watched.ownBytes = memory.resident() - memory.shared();
+      long resident = memory.resident();
       long charged = peakCharge(watched);
       if (resident > charged + settings.allowanceBytes()) {
         watched.process.killForOverrun(

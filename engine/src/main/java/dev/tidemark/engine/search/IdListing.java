@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A page of the ids that a delete by filter is made of. Nodes verify their files for each page, so
+ * A page of the ids that a delete by filter is made of. Each page goes through all the matches, so
  * a page is as long as the heap allows, and the search's {@code limit} is only its least length.
  *
  * @param isCut whether more matches may follow

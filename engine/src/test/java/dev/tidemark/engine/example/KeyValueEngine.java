@@ -25,11 +25,8 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -153,8 +150,8 @@ public final class KeyValueEngine implements Engine {
   }
 
   @Override
-  public OpenObject open(Path file, StoredObject object) throws IOException {
-    return parse(requireIntact(object, ByteBuffer.wrap(Files.readAllBytes(file))));
+  public OpenObject open(ByteBuffer bytes, StoredObject object) {
+    return parse(requireIntact(object, bytes));
   }
 
   @Override

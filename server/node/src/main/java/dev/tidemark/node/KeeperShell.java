@@ -117,7 +117,6 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   void start(String address, String url) {
     keeper.listensAt(address, url);
     control.start();
-    loader.verifyFiles(object -> post(() -> keeper.damaged(object)));
   }
 
   /** A search could not be answered at once, and may have to be hedged or timed out. */

@@ -104,14 +104,7 @@ public final class NodeProcess implements AutoCloseable {
     Directory directory = shell.keeper.directory();
     var merges = new EngineMerges(wire, directory, engines);
     shards =
-        new ShardServer(
-            config.id(),
-            shell.keeper,
-            engines,
-            merges,
-            loader.parkedSlices(),
-            threads,
-            loader.files());
+        new ShardServer(config.id(), shell.keeper, engines, merges, loader.parkedSlices(), threads);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches =
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);

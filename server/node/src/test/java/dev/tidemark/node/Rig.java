@@ -33,8 +33,6 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.node.http.HttpConfig;
-import dev.tidemark.node.relay.Forwarder;
-import dev.tidemark.node.relay.Found;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
@@ -204,12 +202,6 @@ final class Rig implements PeerServer.Events, AutoCloseable {
     Connection connection = wire.connection(sessions.get(id).hello.node().address());
     Delivery.of(Map.of(object, bytes))
         .forEach(part -> connection.call(Delivery.METHOD, part, 30_000).join());
-  }
-
-  /** Searches as a delete by filter does that has come to another node. */
-  CompletableFuture<Found> searchVerified(String id, SearchRequest.Builder search) {
-    var request = new Forwarder.Request(SPEC.name(), search.build(), 0, true);
-    return wire.call(sessions.get(id).hello.node().address(), Forwarder.FORWARD, request, 60_000);
   }
 
   /** Has the next version leave out every segment so far. */

@@ -3,14 +3,12 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.CreateRequest;
+import dev.tidemark.bench.run.ProcessWatch;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -111,12 +109,9 @@ class FloodTest {
     return results;
   }
 
-  private static long anonymousMibAfter(Http.Reply reply, LocalCluster cluster) throws IOException {
+  private static long anonymousMibAfter(Http.Reply reply, LocalCluster cluster) {
     assertThat(reply.status()).isIn(200, 429, 503);
-    Path status = Path.of("/proc", Long.toString(cluster.nodes().getFirst().pid()), "status");
-    return Files.readAllLines(status).stream()
-        .filter(line -> line.startsWith("RssAnon:"))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
-        .sum();
+    ProcessHandle node = ProcessHandle.of(cluster.nodes().getFirst().pid()).orElseThrow();
+    return new ProcessWatch().sample(node).anonymousBytes() >> 20;
   }
 }

@@ -360,7 +360,7 @@ class OwnEngineTest {
           if (Files.isRegularFile(file) && Files.readString(file).equals("876540\n")) {
             Files.writeString(file, "876541\n");
             if (gone) {
-              Files.deleteIfExists(file); // The node may have found the damage already.
+              Files.delete(file);
             }
           }
         }

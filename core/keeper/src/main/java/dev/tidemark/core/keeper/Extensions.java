@@ -40,7 +40,7 @@ final class Extensions<S> implements SliceOwner<S> {
   private record Wanted(long sinceMs, List<Runnable> waiters) {}
 
   private final LocalTail<S> tail;
-  final PinnedSnapshot<S> base;
+  private final PinnedSnapshot<S> base;
 
   /** The base, and then its extensions by length. It is all that searches see. */
   private volatile List<PinnedSnapshot<S>> open;

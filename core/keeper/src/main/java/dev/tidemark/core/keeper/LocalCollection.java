@@ -30,7 +30,7 @@ final class LocalCollection<S> {
   final AtomicLong spentMicros = new AtomicLong();
   final AtomicLong usualMicros = new AtomicLong();
   final LocalTail<S> tail;
-  final Snapshots<S> snapshots;
+  private final Snapshots<S> snapshots;
   final ViewKeeper<S> keeper;
   private final ResidentLedger ledger;
   private final Account account = new Account(this::changed);

@@ -110,16 +110,6 @@ final class Parking<S> {
     return kept;
   }
 
-  /** Ends the parked slices that have an object. */
-  void endAllWith(StoredObject object) {
-    if (references.containsKey(object)) {
-      parked.stream()
-          .filter(slice -> slice.objects().contains(object))
-          .toList()
-          .forEach(this::unpark);
-    }
-  }
-
   void pageEnded(ParkedSlice slice) {
     slice.pages--;
     if (slice.state == State.ENDING) {

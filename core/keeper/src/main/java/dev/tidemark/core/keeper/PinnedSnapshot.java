@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,13 +213,6 @@ public final class PinnedSnapshot<S> {
 
   public List<StoredObject> objects() {
     return Piece.objectsOf(pieces());
-  }
-
-  /** Once it is open: its objects, and those that were built for it or for what it extends. */
-  public Stream<StoredObject> objectsRead() {
-    return Stream.concat(
-        owner instanceof Extensions<S> of ? of.base.objectsRead() : objects().stream(),
-        Piece.objectsOf(patched).stream());
   }
 
   /** While it opens: the rows of the segments that its predecessor lacks, a measure of the work. */

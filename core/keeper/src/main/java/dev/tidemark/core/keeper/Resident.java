@@ -63,9 +63,6 @@ final class Resident {
   /** Whether what the node built it from are lines of the tail. */
   boolean ofTail;
 
-  /** Whether what is loaded has gone bad. Its claims then lack it, until it is loaded again. */
-  boolean damaged;
-
   State state = State.GONE;
   Purpose purpose = Purpose.SUPERSEDED;
 

@@ -69,7 +69,7 @@ final class ResidentLedger {
       claim.objects.add(resident);
       resident.claims.add(claim);
       rebook(resident);
-      claim.missing += resident.state == State.LOADED && !resident.damaged ? 0 : 1;
+      claim.missing += resident.state == State.LOADED ? 0 : 1;
       move(resident, resident.state == State.GONE ? State.QUEUED : resident.state);
     }
   }
@@ -136,7 +136,7 @@ final class ResidentLedger {
     for (StoredObject object : Piece.objectsOf(pieces)) {
       Resident resident = residents.get(object);
       State state = resident == null ? State.GONE : resident.state;
-      if (state.leaving() || (resident != null && resident.damaged)) {
+      if (state.leaving()) {
         return NEVER_FITS;
       }
       bytes += state.charged() ? 0 : object.charge();
@@ -207,28 +207,8 @@ final class ResidentLedger {
     }
   }
 
-  /** Has every claim lack a loaded object. Null if it is not loaded, or is known to be damaged. */
-  @Nullable Resident damaged(StoredObject object) {
-    Resident resident = residents.get(object);
-    if (resident == null || resident.state != State.LOADED || resident.damaged) {
-      return null;
-    }
-    resident.damaged = true;
-    resident.claims.forEach(claim -> claim.missing++);
-    resident.tellAll();
-    return resident;
-  }
-
-  /** Frees a damaged object that nothing reads any more. Its claims then have it loaded again. */
-  void reload(Resident resident) {
-    if (resident.damaged && resident.state == State.LOADED) {
-      free(resident);
-    }
-  }
-
   void freed(StoredObject object) {
     Resident resident = freeing(object);
-    resident.damaged = false;
     move(resident, resident.claims.isEmpty() ? State.GONE : State.QUEUED);
     resident.failures = 0;
   }

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,14 +127,6 @@ final class SegmentClaims {
     taken.clear(slot);
     unloaded.clear(slot);
     ledger.release(held.claim());
-  }
-
-  /** Notes that an object is no longer loaded, and says whether any segment here has it. */
-  boolean lost(Resident object) {
-    int[] its =
-        taken.stream().filter(slot -> held(slot).claim().objects.contains(object)).toArray();
-    IntStream.of(its).forEach(unloaded::set);
-    return its.length > 0;
   }
 
   boolean isLoaded(PinnedSnapshot<?> snapshot) {

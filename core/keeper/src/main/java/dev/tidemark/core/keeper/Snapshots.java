@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,45 +104,6 @@ final class Snapshots<S> implements SliceOwner<S> {
     live.stream()
         .filter(each -> each.version.number() == version)
         .forEach(each -> each.disowned = true);
-  }
-
-  /**
-   * Has current and next opened again from nothing, if an object of theirs has gone bad. Their
-   * marks and patched rows may have been made from it ({@code ReloadsTest}).
-   *
-   * @return says whether any earlier snapshot may still read it
-   */
-  BooleanSupplier reopenWithout(Resident damaged) {
-    if (!claims.lost(damaged) && !damaged.claimants.contains(collection.tail.account)) {
-      return () -> false;
-    }
-    List<PinnedSnapshot<S>> readers =
-        live.stream()
-            .filter(each -> each.state == State.READY || each.state == State.OPENING)
-            .toList();
-    live.forEach(each -> each.disowned = true);
-    var fresh = new LinkedHashMap<SliceId, PinnedSnapshot<S>>();
-    var active = new LinkedHashMap<ShardSet, Replica<S>>();
-    for (PinnedSnapshot<S> old : assigned.values()) {
-      if (old.purpose != Purpose.SUPERSEDED) {
-        fresh.put(
-            old.id(),
-            new PinnedSnapshot<>(
-                this,
-                old.spec,
-                old.id(),
-                old.version,
-                old.purpose,
-                old,
-                collection.keeper.nowMs()));
-        active.put(old.id().shards(), new Replica<>());
-      }
-    }
-    live.addAll(fresh.values());
-    keepOnly(fresh, active);
-    collection.reachedMilestone();
-    collection.tail.wake();
-    return () -> readers.stream().anyMatch(live::contains);
   }
 
   /** Whether it has a view of this version that reads other tail entries on top. */

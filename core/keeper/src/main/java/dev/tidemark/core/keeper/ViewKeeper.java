@@ -102,7 +102,6 @@ public final class ViewKeeper<S> {
   final Parking<S> parking;
   final TailWork tailWork = new TailWork();
   private final Pages pages;
-  private final Reloads reloads;
   private final Set<Lease.Id> awaitedLeases = new HashSet<>();
   private final ResidentLedger ledger;
   private final Conversation conversation;
@@ -147,7 +146,6 @@ public final class ViewKeeper<S> {
     this.parking = new Parking<>(io, pinDiskBytes);
     this.ledger = new ResidentLedger(self.budgetBytes(), io, parking, nowMs);
     this.pages = new Pages(ledger, parking, io);
-    this.reloads = new Reloads(ledger, parking);
     this.conversation = new Conversation(incarnation);
     this.nowMs = nowMs;
     this.heat = new HeatMeter(self.cores(), nowMs);
@@ -247,11 +245,6 @@ public final class ViewKeeper<S> {
   /** A store that does not answer is not missing anything. */
   public void probed(StoredObject object, boolean missing) {
     ledger.probed(object, missing);
-  }
-
-  /** A loaded object's file no longer has its bytes. */
-  public void damaged(StoredObject object) {
-    reloads.begin(object, collections.values());
   }
 
   public void freed(StoredObject object) {
@@ -393,7 +386,6 @@ public final class ViewKeeper<S> {
   public void act(long time) {
     nowMs = time;
     parking.advance(nowMs);
-    reloads.advance();
     ledger.advance(nowMs);
     pages.advance(nowMs);
     tailWork.advance(nowMs);

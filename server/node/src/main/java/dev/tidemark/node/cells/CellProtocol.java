@@ -41,7 +41,7 @@ final class CellProtocol {
       String collection,
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           SearchCall search,
-      boolean verified) {}
+      boolean listsIds) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
   record Searched(byte[] response, Home home) {}

@@ -80,7 +80,7 @@ public final class Gateway {
                         search.search(),
                         waitedMs,
                         () -> false,
-                        search.verified())))
+                        search.listsIds())))
         .thenApply(response -> new CellProtocol.Searched(response, home));
   }
 

@@ -135,12 +135,12 @@ final class OtherCells implements HomeFinder.Peers {
   }
 
   CompletableFuture<CellProtocol.Searched> search(
-      Home home, String collection, SearchCall given, long waitedMs, boolean verified) {
+      Home home, String collection, SearchCall given, long waitedMs, boolean listsIds) {
     SearchCall request = given.withTimeoutMs((int) Math.max(1, given.timeoutMs() - waitedMs));
     return race(
         home,
         CellProtocol.SEARCH,
-        new CellProtocol.Search(meant(home.cell()), collection, request, verified),
+        new CellProtocol.Search(meant(home.cell()), collection, request, listsIds),
         request.minChange() == 0 ? HEDGE_MS : WAITING_HEDGE_MS,
         request.timeoutMs());
   }

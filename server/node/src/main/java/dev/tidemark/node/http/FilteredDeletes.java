@@ -130,7 +130,7 @@ final class FilteredDeletes {
             .select(List.of())
             .minChange(saved)
             .timeoutMs(WAIT_FOR_SAVED_MS);
-    // Too many matches are refused by a count, before any node lists them or verifies its files.
+    // Too many matches are refused by a count, before any node lists them.
     requireFew(pageOf(collection, search.limit(0).build(), saved).total());
     search.limit(Limits.MAX_HITS);
     SearchResponse page;

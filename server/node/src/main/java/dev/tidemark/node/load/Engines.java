@@ -21,7 +21,7 @@ public final class Engines implements Closeable {
       throws IOException {
     builtIn = new BuiltInEngine(inProcess, budgetBytes);
     for (SupervisedEngine.Settings settings : others) {
-      beside.put(settings.name(), new ProcessEngine(settings));
+      beside.put(settings.name(), new ProcessEngine(settings, EngineFiles.forBudget(budgetBytes)));
     }
   }
 

@@ -46,8 +46,9 @@ import org.slf4j.LoggerFactory;
  * The resident objects, and the threads that load and free them. The view keeper bounds how many
  * loads run. Frees have a thread of their own, so they never wait for a load.
  *
- * <p>A small object has no file. If its bytes came with its command or ahead of it, the caller's
- * thread loads it, and later frees it, at once.
+ * <p>No search reads a file of the cache: a load copies it into memory, and checks the copy. If a
+ * small object's bytes came with its command or ahead of it, the caller's thread loads it, and
+ * later frees it, at once.
  */
 public final class Loader implements AutoCloseable {
   /** Fault hooks: the share of frees that fail, and of loads that find the disk full. */
@@ -79,7 +80,7 @@ public final class Loader implements AutoCloseable {
   /**
    * An object that is loaded or was built from patches, and the engine that has it.
    *
-   * @param file null for a small object
+   * @param file null for a small object, and for one that was built here
    */
   private record Resident(ServingEngine engine, Held held, @Nullable Hold file, boolean patched) {}
 
@@ -104,7 +105,7 @@ public final class Loader implements AutoCloseable {
   private final Map<StoredObject, Hold> pinned = new ConcurrentHashMap<>();
 
   private final Restorer restorer;
-  private final FileVerifier verifier = new FileVerifier();
+  private final SpentPages spentPages = new SpentPages();
   private final ExecutorService loads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("load-", 0).factory());
   private final ExecutorService frees =
@@ -120,7 +121,7 @@ public final class Loader implements AutoCloseable {
     this.store = store;
     this.cache = new ObjectCache(cacheDir, store);
     this.smallFiles = new SmallFiles(cache);
-    this.server = new ObjectServer(cache, this::smallBytes);
+    this.server = new ObjectServer(cache, this::bytesOf);
     this.marks = new ParkedMarks(cacheDir.resolveSibling("pinned"));
     this.deliveries = new Deliveries(cache);
     this.prefetcher = new Prefetcher(cache, store.streamMeter(), loads, ToPeer.Prefetch.LASTS_MS);
@@ -129,18 +130,9 @@ public final class Loader implements AutoCloseable {
     this.events = events;
   }
 
-  /** From now on, tells {@code damaged} of each resident object whose file has gone bad. */
-  public void verifyFiles(Consumer<StoredObject> damaged) {
-    verifier.start(damaged);
-  }
-
   /** See {@link ObjectCache#damage}. */
   public Optional<String> damage() {
     return cache.damage();
-  }
-
-  public LoadedFiles files() {
-    return verifier;
   }
 
   /** Starts a load, and gives {@code ended} null or why it failed, perhaps before it returns. */
@@ -168,9 +160,6 @@ public final class Loader implements AutoCloseable {
 
   private void enter(StoredObject object, Resident loaded) {
     resident.put(object, loaded);
-    if (loaded.file() != null && loaded.held().home() != Home.NATIVE) {
-      verifier.watch(object, loaded.file());
-    }
     chargedHeapBytes.addAndGet(heapCharge(object, loaded.held()));
   }
 
@@ -182,29 +171,13 @@ public final class Loader implements AutoCloseable {
     var open = new ArrayList<OpenObject>();
     try {
       for (StoredObject object : objects) {
-        Resident opened = openPatched(object, built.get(open.size()));
-        enter(object, opened);
-        open.add(opened.held().open());
+        Held held = engines.builtIn.memory.open(object, built.get(open.size()));
+        enter(object, new Resident(engines.builtIn, held, null, true));
+        open.add(held.open());
       }
       return open;
     } catch (IOException | RuntimeException | Error e) {
       objects.subList(0, open.size()).forEach(this::tryFree);
-      throw e;
-    }
-  }
-
-  private Resident openPatched(StoredObject object, byte[] bytes) throws IOException {
-    ObjectMemory memory = engines.builtIn.memory;
-    if (object.isSmall()) {
-      return new Resident(engines.builtIn, memory.open(object, bytes), null, true);
-    }
-    Hold hold = cache.hold(object);
-    try {
-      hold.keepFor(0); // An earlier run may have left one of this name.
-      return new Resident(
-          engines.builtIn, memory.open(object, hold.write(bytes), true), hold, true);
-    } catch (IOException | RuntimeException | Error e) {
-      hold.close();
       throw e;
     }
   }
@@ -235,8 +208,9 @@ public final class Loader implements AutoCloseable {
     Hold hold = cache.hold(load.object());
     Runnable stopPrefetch = prefetcher.handOver(load.object());
     deliveries.take(load.object());
-    return download(load, () -> fetch(load, hold, peers))
-        .thenApplyAsync(_ -> open(load, hold, peers), loads)
+    // The next wake of a sleeper reads its files again, and so does each page of a pinned cursor.
+    boolean readAgain = load.spec().onDemand() || pinned.containsKey(load.object());
+    return openOrFetch(load, hold, peers)
         .thenApply(held -> new Resident(engines.of(load.spec()), held, hold, false))
         .whenComplete(
             (_, failure) -> {
@@ -245,8 +219,30 @@ public final class Loader implements AutoCloseable {
               deliveries.release(load.object());
               if (failure != null) {
                 hold.close();
+              } else if (!readAgain) {
+                spentPages.add(hold.file());
               }
             });
+  }
+
+  /** A file that is here is read only once, since its copy is checked anyway. */
+  private CompletableFuture<Held> openOrFetch(Load load, Hold hold, Peers peers) {
+    if (!hold.hasFile()) {
+      return fetchAndOpen(load, hold, peers);
+    }
+    load.fetched();
+    return CompletableFuture.supplyAsync(() -> open(load, hold, peers), loads)
+        .exceptionallyCompose(
+            failure ->
+                hold.hasFile()
+                    ? CompletableFuture.failedFuture(failure)
+                    : fetchAndOpen(load, hold, peers));
+  }
+
+  private CompletableFuture<Held> fetchAndOpen(Load load, Hold hold, Peers peers) {
+    load.progress(0);
+    return download(load, () -> fetch(load, hold, peers))
+        .thenApplyAsync(_ -> open(load, hold, peers), loads);
   }
 
   private <T> CompletableFuture<T> download(Load load, Callable<T> request) {
@@ -256,13 +252,6 @@ public final class Loader implements AutoCloseable {
   }
 
   private Path fetch(Load load, Hold hold, Peers peers) throws IOException {
-    if (hold.hasFile()) {
-      load.fetched();
-      if (hold.check()) {
-        return hold.file();
-      }
-      load.progress(0);
-    }
     if (faults.strikes(DISK_FULL)) {
       throw new IOException("No space left on device");
     }
@@ -273,14 +262,12 @@ public final class Loader implements AutoCloseable {
     StoredObject object = load.object();
     load.fetched();
     try {
-      // Each page of a pinned cursor opens its files anew, and the cache has just verified them.
-      return pinned.containsKey(object) && !load.spec().opaque()
-          ? engines.builtIn.memory.open(object, hold.file(), true)
-          : engines
-              .of(load.spec())
-              .load(load.spec(), object, hold.file(), () -> hold.fetch(peers, _ -> {}));
+      return engines
+          .of(load.spec())
+          .load(load.spec(), object, hold.file(), () -> hold.fetch(peers, _ -> {}));
     } catch (IOException | RuntimeException | Error e) {
       // A file that has gone bad on this disk says nothing about the store's, or about the engine.
+      // The check deletes it.
       throw new CompletionException(
           isStillWhole(hold) ? e : new IOException("its local copy was bad", e));
     }
@@ -331,6 +318,7 @@ public final class Loader implements AutoCloseable {
     if (nowMs >= evictAtMs) {
       evictAtMs = nowMs + EVICT_EVERY_MS;
       chores.execute(cache::evictExpired);
+      chores.execute(() -> spentPages.advance(nowMs));
     }
   }
 
@@ -378,12 +366,12 @@ public final class Loader implements AutoCloseable {
     Executor thread =
         switch (loaded.held().home()) {
           case HEAP -> keep == null ? Runnable::run : frees;
-          case MAPPED, NATIVE -> frees;
+          case PAGES, NATIVE -> frees;
           case ENGINE -> loads; // One that hangs must hold up no other engine's frees.
         };
     thread.execute(
         () -> {
-          if (keep != null && object.isSmall()) {
+          if (keep != null && loaded.file() == null) {
             writeForPins(object, keep);
           }
           boolean freed = !faults.strikes(FREE_FAILURE) && tryFree(object);
@@ -401,10 +389,8 @@ public final class Loader implements AutoCloseable {
 
   /** A file that cannot be written only ends the pins that need it. */
   private void writeForPins(StoredObject object, Hold hold) {
-    byte[] bytes = new byte[(int) object.length()];
-    Objects.requireNonNull(smallBytes(object)).get(0, bytes);
     try {
-      hold.write(bytes);
+      hold.write(Objects.requireNonNull(bytesOf(object)));
     } catch (IOException e) {
       LOG.warn("Cannot keep {} for pinned cursors: {}", object.id(), e.toString());
     }
@@ -425,7 +411,6 @@ public final class Loader implements AutoCloseable {
     }
     Resident freed = resident(object);
     resident.remove(object);
-    verifier.forget(object);
     chargedHeapBytes.addAndGet(-heapCharge(object, held));
     if (freed.file() != null) {
       freed.file().close();
@@ -447,17 +432,17 @@ public final class Loader implements AutoCloseable {
 
   /** Puts an object back into the store if this node has it. */
   public void restore(StoredObject object) {
-    restorer.restore(object, smallBytes(object));
+    restorer.restore(object, bytesOf(object));
   }
 
   public ObjectServer server() {
     return server;
   }
 
-  /** The bytes of a small object that is resident. */
-  private @Nullable ByteBuffer smallBytes(StoredObject object) {
+  /** The bytes of a resident object of the built-in engine. */
+  private @Nullable ByteBuffer bytesOf(StoredObject object) {
     Resident loaded = resident.get(object);
-    return loaded != null && object.isSmall() ? loaded.held().bytes() : null;
+    return loaded == null ? null : loaded.held().bytes();
   }
 
   /** Deletes what an earlier run cached and this one has not asked for. */
@@ -473,7 +458,6 @@ public final class Loader implements AutoCloseable {
   /** Closes every object and keeps its file for the next run. No search may still be running. */
   @Override
   public void close() throws IOException {
-    verifier.close();
     for (ExecutorService threads : List.of(loads, frees, chores)) {
       threads.shutdownNow();
       threads.close();

@@ -42,7 +42,7 @@ public final class ObjectServer implements AutoCloseable {
       Executors.newFixedThreadPool(
           THREADS, Thread.ofPlatform().daemon().name("serve-object-", 0).factory());
 
-  /** {@code inMemory} gives the bytes of a resident object that need not have a file. */
+  /** {@code inMemory} gives the bytes of a resident object, which need not have a sound file. */
   ObjectServer(ObjectCache cache, Function<StoredObject, @Nullable ByteBuffer> inMemory) {
     this.cache = cache;
     this.inMemory = inMemory;

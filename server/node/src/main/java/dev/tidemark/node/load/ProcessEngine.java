@@ -25,7 +25,9 @@ import dev.tidemark.node.load.Suspects.Beside;
 import dev.tidemark.store.Checksums;
 import dev.tidemark.wire.Failures;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,6 +70,9 @@ public final class ProcessEngine implements ServingEngine {
 
   private final String name;
   private final SupervisedEngine engine;
+  private final EngineFiles copies;
+  private final AtomicLong fileBytes = new AtomicLong();
+  private final AtomicLong charges = new AtomicLong();
   private final EngineTurns turns;
   private final Suspects suspects;
 
@@ -83,7 +88,8 @@ public final class ProcessEngine implements ServingEngine {
 
   private volatile BiConsumer<CollectionSpec, CrashNews.Crash> crashed = (_, _) -> {};
 
-  ProcessEngine(SupervisedEngine.Settings settings) throws IOException {
+  ProcessEngine(SupervisedEngine.Settings settings, EngineFiles copies) throws IOException {
+    this.copies = copies;
     this.name = settings.name();
     this.turns =
         new EngineTurns(name, Math.max(16, 2 * Runtime.getRuntime().availableProcessors()));
@@ -103,23 +109,71 @@ public final class ProcessEngine implements ServingEngine {
   @Override
   public Held load(CollectionSpec spec, StoredObject object, Path file, Mender refetch)
       throws IOException {
-    if (!Checksums.matches(object, file)) {
+    EngineFiles.Copy copy = copyOf(object, file);
+    try {
+      requireWhole(object, copy.path());
+      Mender mender =
+          () -> {
+            if (!isWhole(object, copy.path())) {
+              LOG.warn(
+                  "The engine's file of {} is gone or changed, and is made again", object.id());
+              refetch.mend();
+              try (EngineFiles.Copy again = copies.copyOf(file)) {
+                requireWhole(object, again.path());
+                Files.move(again.path(), copy.path(), StandardCopyOption.REPLACE_EXISTING);
+              }
+            }
+          };
+      String path = copy.path().toAbsolutePath().toString();
+      var load = new EngineCall.Load(nameOf(object), path, object.charge(), settingsOf(spec));
+      var named = new RawJson(Json.write(List.of(load.object())));
+      giveNewFiles(
+          spec, new Suspects.Query(spec.id(), List.of(), named), () -> engine.load(load, mender));
+    } catch (IOException | RuntimeException | Error e) {
+      discard(object, copy);
+      throw e;
+    }
+    given.put(nameOf(object), object);
+    return new Held(() -> release(object, copy), Home.ENGINE, null, null);
+  }
+
+  private EngineFiles.Copy copyOf(StoredObject object, Path file) throws IOException {
+    long allFiles = fileBytes.addAndGet(object.length());
+    long allCharges = charges.addAndGet(object.charge());
+    try {
+      Optional<String> lack = engine.lackOfRoom(Linux.IS_HERE ? allFiles : 0, allCharges);
+      if (lack.isPresent()) {
+        throw new IOException("the engine " + name + " " + lack.get());
+      }
+      return copies.copyOf(file);
+    } catch (IOException | RuntimeException | Error e) {
+      uncount(object);
+      throw e;
+    }
+  }
+
+  private void discard(StoredObject object, EngineFiles.Copy copy) throws IOException {
+    copy.close();
+    uncount(object);
+  }
+
+  private void uncount(StoredObject object) {
+    fileBytes.addAndGet(-object.length());
+    charges.addAndGet(-object.charge());
+  }
+
+  private static void requireWhole(StoredObject object, Path file) throws IOException {
+    if (!isWhole(object, file)) {
       throw new IOException(object.id() + " does not match its length and checksum");
     }
-    String path = file.toAbsolutePath().toString();
-    Mender mender =
-        () -> {
-          if (!isWhole(object, file)) {
-            LOG.warn("The local copy of {} is bad, and is fetched again", object.id());
-            refetch.mend();
-          }
-        };
-    var load = new EngineCall.Load(nameOf(object), path, object.charge(), settingsOf(spec));
-    var named = new RawJson(Json.write(List.of(load.object())));
-    giveNewFiles(
-        spec, new Suspects.Query(spec.id(), List.of(), named), () -> engine.load(load, mender));
-    given.put(nameOf(object), object);
-    return new Held(() -> release(object), Home.ENGINE, null, null);
+  }
+
+  private static boolean isWhole(StoredObject object, Path file) {
+    try {
+      return Checksums.matches(object, file);
+    } catch (IOException unreadable) {
+      return false;
+    }
   }
 
   /**
@@ -156,8 +210,9 @@ public final class ProcessEngine implements ServingEngine {
                         "the engine " + name + " says: " + Failures.unwrap(failure).getMessage())));
   }
 
-  private void release(StoredObject object) throws IOException {
+  private void release(StoredObject object, EngineFiles.Copy copy) throws IOException {
     await(named(engine.free(nameOf(object)), ErrorCode.UNAVAILABLE));
+    discard(object, copy);
     given.remove(nameOf(object));
     viewed.remove(nameOf(object));
     culprits.forget(nameOf(object));
@@ -166,14 +221,6 @@ public final class ProcessEngine implements ServingEngine {
   /** Two objects may start at one byte of a file, so the length is part of the name. */
   private static String nameOf(StoredObject object) {
     return object.id() + "-" + object.length();
-  }
-
-  private static boolean isWhole(StoredObject object, Path file) {
-    try {
-      return Checksums.matches(object, file);
-    } catch (IOException unreadable) {
-      return false;
-    }
   }
 
   @Override
@@ -499,5 +546,10 @@ public final class ProcessEngine implements ServingEngine {
   @Override
   public void close() {
     engine.close();
+    try {
+      copies.close();
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the files of the engine {}: {}", name, e.toString());
+    }
   }
 }

@@ -51,11 +51,10 @@ final class Restorer {
   }
 
   private void putBack(StoredObject object, ByteBuffer bytes) throws IOException {
-    var copy = new byte[bytes.remaining()];
-    bytes.get(0, copy);
     Path file = cache.newTemporary();
     try {
-      putBack(object, Files.write(file, copy));
+      ObjectCache.write(file, bytes);
+      putBack(object, file);
     } finally {
       ObjectCache.delete(file);
     }

@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface ServingEngine extends Closeable permits BuiltInEngine, ProcessEngine {
   /**
-   * Makes a file resident, and returns once it is. It throws if the file is not the object.
+   * Copies a file into memory, and returns once it is loaded. It throws if the copy is not the
+   * object.
    *
-   * @param refetch replaces the file from the store, for an engine that has to read it again
+   * @param refetch makes the file whole, for a copy that has to be made again
    */
   Held load(CollectionSpec spec, StoredObject object, Path file, Mender refetch) throws IOException;
 

@@ -4,6 +4,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.cache.Hold;
 import dev.tidemark.store.cache.ObjectCache;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -93,7 +94,7 @@ final class SmallFiles implements AutoCloseable {
     Hold hold = holds.computeIfAbsent(object, cache::hold);
     hold.keepFor(0);
     try {
-      hold.write(bytes);
+      hold.write(ByteBuffer.wrap(bytes));
     } catch (IOException e) {
       LOG.debug("Cannot keep {} on the disk: {}", object.id(), e.toString());
     }

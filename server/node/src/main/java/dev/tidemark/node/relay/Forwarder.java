@@ -39,14 +39,14 @@ public final class Forwarder {
    * A forwarded search.
    *
    * @param waiter names one that waits for a change, so that it can be withdrawn; otherwise 0
-   * @param verified whether the nodes must verify the files that they read for it
+   * @param listsIds whether it lists the ids of a delete by filter, in pages as long as they can be
    */
   public record Request(
       String collection,
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           SearchCall search,
       long waiter,
-      boolean verified) {}
+      boolean listsIds) {}
 
   public static final Method<Request, Found> FORWARD =
       new Method<>(41, Codec.of(Request.class), Found.CODEC);
@@ -79,12 +79,12 @@ public final class Forwarder {
   }
 
   public CompletableFuture<Found> toEntry(
-      String collection, SearchCall search, BooleanSupplier hungUp, boolean verified) {
+      String collection, SearchCall search, BooleanSupplier hungUp, boolean listsIds) {
     if (search.minChange() == 0) {
-      return toEntry(new Request(collection, search, 0, verified));
+      return toEntry(new Request(collection, search, 0, listsIds));
     }
     var request =
-        new Request(collection, search, ThreadLocalRandom.current().nextLong() | 1, verified);
+        new Request(collection, search, ThreadLocalRandom.current().nextLong() | 1, listsIds);
     CompletableFuture<Found> answer = toEntry(request);
     Runnable check =
         () -> {

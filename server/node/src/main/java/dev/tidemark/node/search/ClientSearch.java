@@ -10,8 +10,7 @@ import java.util.function.BooleanSupplier;
  * @param request has not been checked against its collection
  * @param waitedMs how much of its timeout went on waiting for that turn
  * @param hungUp whether its client has gone, which any thread may ask
- * @param verified whether a write will be made of the answer, so that each node must verify the
- *     files that it has read. The answer is then an {@link IdListing}.
+ * @param verified whether it is for a delete by filter, whose answer is an {@link IdListing}
  */
 public record ClientSearch(
     String collection,

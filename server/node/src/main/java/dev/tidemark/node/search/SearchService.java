@@ -123,7 +123,7 @@ public final class SearchService {
                   SearchCall request = afterWaiting(forwarded.search(), waitedMs);
                   PinnedCursor pinned = pinOf(request);
                   return new Admitted(
-                          collection, request, pinned, false, withdrawn::get, forwarded.verified())
+                          collection, request, pinned, false, withdrawn::get, forwarded.listsIds())
                       .start();
                 });
     if (forwarded.waiter() != 0) {
@@ -180,7 +180,7 @@ public final class SearchService {
     private final SearchCall request;
     private final Read read;
     private final boolean mayForward;
-    private final boolean verified;
+    private final boolean listsIds;
     private final BooleanSupplier hungUp;
     private final long deadlineNanos;
     private @Nullable EngineSearch query;
@@ -204,9 +204,9 @@ public final class SearchService {
         @Nullable PinnedCursor pinned,
         boolean mayForward,
         BooleanSupplier hungUp,
-        boolean verified) {
+        boolean listsIds) {
       inSteps = false;
-      this.verified = verified;
+      this.listsIds = listsIds;
       this.given = given;
       this.hungUp = hungUp;
       this.collection = collection;
@@ -230,7 +230,7 @@ public final class SearchService {
       inSteps = true;
       given = first.given;
       hungUp = first.hungUp;
-      verified = first.verified;
+      listsIds = first.listsIds;
       collection = first.collection;
       mayForward = false;
       deadlineNanos = first.deadlineNanos;
@@ -332,7 +332,7 @@ public final class SearchService {
       last.complete(null);
       roundBytes.set(0);
       loosenings = next;
-      query = shards.compile(Objects.requireNonNull(spec), request, next, verified);
+      query = shards.compile(Objects.requireNonNull(spec), request, next, listsIds);
       return query;
     }
 
@@ -409,8 +409,7 @@ public final class SearchService {
                 _ -> compiled,
                 false,
                 deadlineNanos,
-                outcome::isGiven,
-                verified),
+                outcome::isGiven),
             ask.views(),
             ask.lease());
       }
@@ -430,7 +429,7 @@ public final class SearchService {
               call,
               loosenings,
               leftMs,
-              verified);
+              listsIds);
       return call(node, message);
     }
 
@@ -512,7 +511,7 @@ public final class SearchService {
       mayFitInSteps = false; // Its entry sees to that.
       if (mayForward) {
         var _ =
-            forwarder.toEntry(collection, request, hungUp, verified).whenComplete(outcome::give);
+            forwarder.toEntry(collection, request, hungUp, listsIds).whenComplete(outcome::give);
       } else {
         refuse(
             new TidemarkException(

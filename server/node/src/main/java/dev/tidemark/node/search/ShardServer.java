@@ -13,14 +13,11 @@ import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.search.Queries;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.Engines;
-import dev.tidemark.node.load.LoadedFiles;
 import dev.tidemark.node.load.ParkedSlices;
 import dev.tidemark.node.load.View;
 import dev.tidemark.wire.Codec;
-import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Outcomes;
 import java.util.List;
@@ -37,7 +34,7 @@ public final class ShardServer implements Turns.Cores {
    *
    * @param length of the tail on top of the views
    * @param round nothing for the first, and then how far each search has loosened
-   * @param verified see {@link ClientSearch#verified}
+   * @param listsIds see {@link ClientSearch#listsIds}
    */
   public record Request(
       String collection,
@@ -47,7 +44,7 @@ public final class ShardServer implements Turns.Cores {
       SearchCall search,
       List<Loosening> round,
       long timeoutMs,
-      boolean verified) {}
+      boolean listsIds) {}
 
   /** One part for each of the views, and how many searches wait here. */
   public record Reply(List<Part<ShardResult>> parts, int backlog) {}
@@ -69,8 +66,7 @@ public final class ShardServer implements Turns.Cores {
       Function<CollectionSpec, EngineSearch> compile,
       boolean forPeer,
       long deadlineNanos,
-      BooleanSupplier unwanted,
-      boolean verified) {
+      BooleanSupplier unwanted) {
     void requireWanted() {
       if (System.nanoTime() - deadlineNanos >= 0 || unwanted.getAsBoolean()) {
         throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + node);
@@ -89,7 +85,6 @@ public final class ShardServer implements Turns.Cores {
   private final Engines engines;
   private final EngineMerges merges;
   private final SearchThreads threads;
-  private final LoadedFiles files;
 
   public ShardServer(
       String self,
@@ -97,9 +92,7 @@ public final class ShardServer implements Turns.Cores {
       Engines engines,
       EngineMerges merges,
       ParkedSlices parked,
-      SearchThreads threads,
-      LoadedFiles files) {
-    this.files = files;
+      SearchThreads threads) {
     this.parked = parked;
     this.self = self;
     this.keeper = keeper;
@@ -153,11 +146,10 @@ public final class ShardServer implements Turns.Cores {
             self,
             request.collection(),
             request.length(),
-            spec -> compile(spec, request.search(), request.round(), request.verified()),
+            spec -> compile(spec, request.search(), request.round(), request.listsIds()),
             true,
             deadlineNanos,
-            () -> false,
-            request.verified()),
+            () -> false),
         request.views(),
         request.lease());
   }
@@ -222,42 +214,12 @@ public final class ShardServer implements Turns.Cores {
 
   private CompletableFuture<List<Part<ShardResult>>> searchHeld(
       Ask ask, List<SliceId> views, List<PinnedSnapshot<View>> slices) {
-    // An unreadable mapped file gives an InternalError. It must fail the future like anything else,
-    // or the search is never answered and its slices are never freed (FailedSearchTest).
+    // An Error must fail the future like anything else, or the search is never answered and its
+    // slices are never freed (FailedSearchTest).
     return CompletableFuture.completedFuture(slices.getFirst().spec())
         .thenCompose(
             spec -> ask.compile().apply(spec).search(new EngineSearch.Work(ask, slices, views)))
-        .thenCompose(
-            found ->
-                ask.verified()
-                    ? verify(ask, slices).thenApply(_ -> found)
-                    : CompletableFuture.completedFuture(found))
-        .whenComplete(
-            (_, failure) -> {
-              slices.forEach(PinnedSnapshot::release);
-              if (failure != null && Failures.unwrap(failure) instanceof InternalError) {
-                files.suspect();
-              }
-            });
-  }
-
-  /**
-   * Reads the files of slices through, once they have been searched. A delete by filter saved what
-   * it had found in a damaged file, and so spared rows for good ({@code DamagedFilesTest}).
-   */
-  private CompletableFuture<Void> verify(Ask ask, List<PinnedSnapshot<View>> slices) {
-    return CompletableFuture.runAsync(
-        () -> {
-          for (StoredObject object :
-              slices.stream().flatMap(PinnedSnapshot::objectsRead).distinct().toList()) {
-            ask.requireWanted();
-            if (!files.isWhole(object)) {
-              throw new TidemarkException(
-                  ErrorCode.VIEW_NOT_HELD, "a file of these rows could not be verified on " + self);
-            }
-          }
-        },
-        Thread::startVirtualThread);
+        .whenComplete((_, _) -> slices.forEach(PinnedSnapshot::release));
   }
 
   private CompletableFuture<Part<ShardResult>> searchParked(

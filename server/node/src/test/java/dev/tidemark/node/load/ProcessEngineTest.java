@@ -2,6 +2,7 @@ package dev.tidemark.node.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
@@ -29,6 +30,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessEngineTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final byte[] ONE_BYTE = {1};
   private static final CollectionSpec SPEC =
       new CollectionSpec("shop", 1, 1, 1, List.of(), Map.of()).withEngine("e").withSettings(1);
 
@@ -55,7 +59,8 @@ class ProcessEngineTest {
           *'"open"'*fatal*) echo >> crashes; exit 5 ;;
           *'"open"'*once*) [ -e crashes ] || { echo >> crashes; exit 5; }; reply $id ;;
           *'"open"'*bad*) echo '{"jsonrpc":"2.0","id":'$id',"error":{"code":1,"message":"no"}}' ;;
-          *'"load"'* | *'"slow"'*) touch loading
+          *'"load"'* | *'"slow"'*) path=${line#*'"path":"'}; printf %s "${path%%'"'*}" > path
+            touch loading
             (while kill -0 $$ && ! [ -e go ]; do [ -e crash ] && kill -USR1 $$; sleep 0.05; done
               kill -0 $$ && reply $id) & ;;
           *) reply $id ;;
@@ -148,7 +153,8 @@ class ProcessEngineTest {
     var query = new RawJson(new byte[] {'1'});
     List<RawJson> partials = List.of(new RawJson(Json.write("x".repeat(25 << 20))));
     try (var engine =
-        new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE))) {
+        new ProcessEngine(
+            new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE), files())) {
       var _ = engine.merge(SPEC, query, partials, 1);
 
       assertFails(engine.merge(SPEC, query, partials, 1), "too many searches wait");
@@ -163,7 +169,8 @@ class ProcessEngineTest {
     List<RawJson> partials = List.of(new RawJson(Json.write("x".repeat(4 << 20))));
     List<Thread> writers;
     try (var engine =
-        new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE))) {
+        new ProcessEngine(
+            new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE), files())) {
       writers =
           Thread.getAllStackTraces().keySet().stream()
               .filter(thread -> thread.getName().equals("engine-calls") && !before.contains(thread))
@@ -250,27 +257,74 @@ class ProcessEngineTest {
     return Piece.whole(new Segment(id + 1, 1, Segment.Origin.SEAL, content));
   }
 
-  /** In a node, the background verification may find the damage first and hide this path. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void itsFileStaysAsItIsUntilTheFreeWhateverTheDiskDoes() throws IOException {
+    Path file = Files.write(dir.resolve("rows"), ONE_BYTE);
+    Files.createFile(dir.resolve("go"));
+    try (ProcessEngine engine = start()) {
+      ObjectMemory.Held held = engine.load(SPEC, objectOf(ONE_BYTE, 1), file, () -> {});
+      Files.write(file, new byte[] {2});
+      assertThat(givenFile()).hasBinaryContent(ONE_BYTE);
+
+      engine.free(objectOf(ONE_BYTE, 1), held);
+      assertThat(givenFile()).doesNotExist();
+      assertThatIOException()
+          .isThrownBy(() -> engine.load(SPEC, objectOf(ONE_BYTE, 1), file, () -> {}))
+          .withMessageContaining("checksum");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aFileThatIsDamagedOrGoneIsFetchedBeforeARestartLoadsIt(boolean gone) throws IOException {
-    byte[] bytes = {1};
-    Path file = Files.write(dir.resolve("rows"), bytes);
-    var object =
-        new StoredObject("1/0-f", 0, 1, StoredObject.checksum(ByteBuffer.wrap(bytes)), null, 1);
+    Path file = Files.write(dir.resolve("rows"), ONE_BYTE);
     Files.createFile(dir.resolve("go"));
     try (ProcessEngine engine = start()) {
-      engine.load(SPEC, object, file, () -> Files.write(file, bytes));
+      engine.load(SPEC, objectOf(ONE_BYTE, 1), file, () -> Files.write(file, ONE_BYTE));
       awaitCall();
-      Files.write(file, new byte[] {2});
-      if (gone) {
-        Files.delete(file);
+      for (Path each : List.of(file, givenFile())) {
+        Files.deleteIfExists(each);
+        if (!gone) {
+          Files.write(each, new byte[] {2});
+        }
       }
       assertFails(ask(engine, "boom", PATIENCE.toMillis()), "exited with status 5");
 
       awaitCall();
-      assertThat(file).hasBinaryContent(bytes);
+      assertThat(givenFile()).hasBinaryContent(ONE_BYTE);
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void filesThatTheirChargesLeaveOutWaitForMemoryAndEndNoEngine() throws IOException {
+    byte[] bytes = new byte[70 << 20];
+    Path file = Files.write(dir.resolve("rows"), bytes);
+    Files.createFile(dir.resolve("go"));
+    List<String> command = List.of("/bin/sh", "-c", ENGINE, dir.toString());
+    var settings = new SupervisedEngine.Settings("e", command, 64 << 20, PATIENCE);
+    try (var engine = new ProcessEngine(settings, files())) {
+      assertThatIOException()
+          .isThrownBy(() -> engine.load(SPEC, objectOf(bytes, 1), file, () -> {}))
+          .withMessageContaining("raise --engine-allowance");
+
+      engine.load(SPEC, objectOf(bytes, bytes.length), file, () -> {});
+      assertThat(engine.trouble()).isEmpty();
+    }
+  }
+
+  private static StoredObject objectOf(byte[] bytes, long charge) {
+    int crc = StoredObject.checksum(ByteBuffer.wrap(bytes));
+    return new StoredObject("1/0-f", 0, bytes.length, crc, null, charge);
+  }
+
+  private Path givenFile() throws IOException {
+    return Path.of(Files.readString(dir.resolve("path")));
+  }
+
+  private EngineFiles files() throws IOException {
+    return new SharedMemoryFiles(dir);
   }
 
   private ProcessEngine start() throws IOException {
@@ -279,7 +333,8 @@ class ProcessEngineTest {
 
   private ProcessEngine start(Duration patience) throws IOException {
     List<String> command = List.of("/bin/sh", "-c", ENGINE, dir.toString());
-    return new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, patience));
+    return new ProcessEngine(
+        new SupervisedEngine.Settings("e", command, 1L << 30, patience), files());
   }
 
   private static void awaitRestart(ProcessEngine engine) {

@@ -15,7 +15,6 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
-import dev.tidemark.node.load.LoadedFiles;
 import dev.tidemark.node.load.View;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -24,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A search fails as one does that reads a mapped file from a bad sector. */
+/** A search ends with an Error, and not an exception. */
 @SuppressWarnings("unchecked")
 class FailedSearchTest {
   private static final SliceId VIEWS = new SliceId(ShardSet.of(0), 1);
@@ -59,7 +58,7 @@ class FailedSearchTest {
     keeper.opened(
         (PinnedSnapshot<View>) decided.get("open"),
         new Opened<>(new View.Named("view"), List.of()));
-    var server = new ShardServer("n1", keeper, null, null, null, null, noting(LoadedFiles.class));
+    var server = new ShardServer("n1", keeper, null, null, null, null);
     var ask =
         new ShardServer.Ask(
             "n1",
@@ -70,14 +69,13 @@ class FailedSearchTest {
             },
             false,
             0,
-            () -> false,
-            false);
+            () -> false);
 
     assertThat(server.serve(ask, List.of(VIEWS), null)).isCompletedExceptionally();
 
     receive(new ToPeer.Command(SESSION, 1, List.of(), List.of("shop"), List.of(), null));
     ((Runnable) decided.get("post")).run();
-    assertThat(decided).containsKeys("suspect", "close");
+    assertThat(decided).containsKey("close");
   }
 
   private void receive(ToPeer message) {

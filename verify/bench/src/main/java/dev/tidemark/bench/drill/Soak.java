@@ -12,8 +12,8 @@ import dev.tidemark.bench.run.Trends;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.NodeStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +45,9 @@ record Soak(int sampleSeconds, double growth) implements Drill {
     long step = TimeUnit.SECONDS.toNanos(sampleSeconds);
     for (int turn = 0; run.schedule().reach(run.schedule().origin() + turn * step); turn++) {
       List<ProcessSample> nodes = cluster.nodes().stream().map(Soak::sample).toList();
-      mostBeside = nodes.stream().mapToLong(Soak::besideBudget).reduce(mostBeside, Math::max);
+      for (NodeStatus node : run.testbed().admin().nodes()) {
+        mostBeside = Math.max(mostBeside, besideBudget(cluster, node));
+      }
       trends.add("mappings", (double) sum(nodes, ProcessSample::mappings));
       sampleData(run, trends);
       sampleProcesses(cluster, trends);
@@ -106,9 +108,10 @@ record Soak(int sampleSeconds, double growth) implements Drill {
     return new ProcessWatch().sample(ProcessHandle.of(process.pid()).orElseThrow());
   }
 
-  /** The budget pays for the mapped files, and for each one's share of the heap. */
-  private static long besideBudget(ProcessSample node) {
-    return node.anonymousBytes() - node.mappings() * StoredObject.HEAP_BYTES;
+  /** The budget pays for the data, and for each object's share of the heap. */
+  private static long besideBudget(LocalCluster cluster, NodeStatus node) {
+    ProcessSample used = sample(cluster.process(node.id()));
+    return used.anonymousBytes() - Math.max(0, node.memory().residentBytes() - used.mappedBytes());
   }
 
   private static <T> long sum(List<T> items, ToLongFunction<T> figure) {

@@ -20,6 +20,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,11 +82,17 @@ final class LocalCollection implements Closeable {
         int from = (int) object.offset();
         byte[] bytes = Arrays.copyOfRange(file.bytes(), from, from + (int) object.length());
         Path cached = Files.write(folder.resolve(spec.name() + "-" + object.id()), bytes);
-        objects.put(object, engine.open(cached, object));
+        objects.put(object, engine.open(mapped(cached), object));
       }
       pieces.add(Piece.whole(new Segment(pieces.size(), changes, Segment.Origin.SEAL, content)));
     }
     slice = engine.slice(spec, spec.allShards(), List.copyOf(pieces), this::object, slice);
+  }
+
+  private static ByteBuffer mapped(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
+    }
   }
 
   /** All of a search that the engine does: it compiles, searches and merges. */

@@ -4,8 +4,8 @@ package dev.tidemark.bench.report;
  * The processes of one role during one second, as the operating system sees them.
  *
  * @param cpuSeconds used since the sample before
- * @param anonymousBytes resident memory that is no file: heap, code and buffers
- * @param mappings of data files
+ * @param anonymousBytes resident memory that is neither file nor data: heap, code and buffers
+ * @param mappings of data, which is in files or in a node's copies of them
  * @param mostMappedBytes the most data that any one of them has mapped
  */
 public record ProcessSample(

@@ -3,6 +3,7 @@ package dev.tidemark.bench.run;
 import dev.tidemark.bench.report.ProcessSample;
 import dev.tidemark.bench.report.Resources;
 import dev.tidemark.local.Role;
+import dev.tidemark.model.StoredObject;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,23 +95,32 @@ public final class ProcessWatch {
     List<String> maps = proc(process, "maps").stream().filter(ProcessWatch::isData).toList();
     long resident = bytesOf(status, "VmRSS:");
     long mapped = maps.stream().mapToLong(ProcessWatch::lengthOf).sum();
+    long copies =
+        maps.stream().filter(ProcessWatch::isCopy).mapToLong(ProcessWatch::lengthOf).sum();
     return new ProcessSample(
         1,
         now.minus(before).toNanos() / 1e9,
         resident,
         // ZGC keeps its heap in shared memory.
-        bytesOf(status, "RssAnon:") + bytesOf(status, "RssShmem:"),
+        bytesOf(status, "RssAnon:") + bytesOf(status, "RssShmem:") - copies,
         maps.size(),
         mapped,
         resident,
         mapped);
   }
 
-  /** A shared, read-only mapping of any file but the JVM's and the C library's own. */
+  /** A node's copy, or a shared, read-only mapping of a file that is not the JVM's or libc's. */
   private static boolean isData(String mapping) {
-    return mapping.contains(" r--s ")
-        && !mapping.endsWith("/lib/modules")
-        && !mapping.endsWith("/gconv-modules.cache");
+    return isCopy(mapping)
+        || (mapping.contains(" r--s ")
+            && !mapping.endsWith("/lib/modules")
+            && !mapping.endsWith("/gconv-modules.cache"));
+  }
+
+  /** Read-only anonymous pages, of which the JVM itself has only single ones. Neighbours join. */
+  private static boolean isCopy(String mapping) {
+    return mapping.stripTrailing().endsWith(" r--p 00000000 00:00 0")
+        && lengthOf(mapping) > StoredObject.SMALL_BYTES;
   }
 
   private static long lengthOf(String mapping) {

@@ -12,7 +12,6 @@ import dev.tidemark.bench.workload.Query;
 import dev.tidemark.bench.workload.Write;
 import dev.tidemark.model.Segment;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class CheckerTest {
   private static final Dataset DATASET = new Dataset("shop", 0, 42, 4, 1, 1_500, 16, 0, 0);
@@ -35,8 +33,8 @@ class CheckerTest {
 
   /** Seals 1 and 2 load the rows, 3 replaces a hundred, and 4 deletes one. */
   @BeforeEach
-  void load(@TempDir Path dir) throws IOException {
-    collection = new EngineCollection(DATASET, dir);
+  void load() throws IOException {
+    collection = new EngineCollection(DATASET);
     for (int half = 0; half < 2; half++) {
       IntStream rows = IntStream.iterate(half, row -> row < DATASET.rows(), row -> row + 2);
       segments.add(collection.seal(DATASET.upserts(rows, 0)));

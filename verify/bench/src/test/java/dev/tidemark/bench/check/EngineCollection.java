@@ -18,8 +18,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,12 +29,10 @@ import java.util.concurrent.TimeUnit;
 final class EngineCollection implements AutoCloseable {
   private final Engine engine = Engine.configured();
   private final Map<StoredObject, OpenObject> open = new HashMap<>();
-  private final Path dir;
   private CollectionSpec spec;
   private long changes;
 
-  EngineCollection(Dataset dataset, Path dir) {
-    this.dir = dir;
+  EngineCollection(Dataset dataset) {
     this.spec = CreateRequest.of(dataset.shards(), 1, dataset.fields()).toSpec(dataset.name());
   }
 
@@ -52,7 +49,7 @@ final class EngineCollection implements AutoCloseable {
     for (StoredObject object : content.objects()) {
       int from = (int) object.offset();
       byte[] bytes = Arrays.copyOfRange(file.bytes(), from, from + (int) object.length());
-      open.put(object, engine.open(Files.write(dir.resolve(change + "@" + from), bytes), object));
+      open.put(object, engine.open(ByteBuffer.wrap(bytes), object));
     }
     return new Segment(change, change, Segment.Origin.SEAL, content);
   }

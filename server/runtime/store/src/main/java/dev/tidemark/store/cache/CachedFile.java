@@ -175,11 +175,12 @@ final class CachedFile {
   }
 
   /** Makes it whole from bytes that are known to be right. */
-  void write(byte[] bytes) throws IOException {
+  void write(ByteBuffer bytes) throws IOException {
     Path partial = temporaries.get();
     lock();
     try {
-      become(Files.write(partial, bytes));
+      ObjectCache.write(partial, bytes);
+      become(partial);
     } catch (IOException e) {
       ObjectCache.delete(partial);
       throw e;

@@ -121,9 +121,9 @@ public final class Hold implements AutoCloseable {
   }
 
   /** Returns the file of an object whose bytes this process has built or verified. */
-  public Path write(byte[] bytes) throws IOException {
+  public Path write(ByteBuffer bytes) throws IOException {
     try (Hold own = cache.hold(object)) {
-      cache.makeRoom(bytes.length);
+      cache.makeRoom(bytes.remaining());
       own.entry.file.write(bytes);
     }
     given = entry.file.generation();

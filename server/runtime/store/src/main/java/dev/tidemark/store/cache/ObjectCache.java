@@ -5,6 +5,8 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.ObjectTransfer;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class ObjectCache {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectCache.class);
   private static final String TEMPORARY = ".partial";
+  private static final int WRITE_BYTES = 128 << 10;
   private static final long NOT_KEPT = Long.MIN_VALUE;
   private static final long LEFTOVER = Long.MAX_VALUE;
 
@@ -285,6 +288,21 @@ public final class ObjectCache {
 
   private synchronized long idleBytes() {
     return idleBytes;
+  }
+
+  /**
+   * Writes what remains in a buffer, which it leaves as it is. It goes by way of the heap, so that
+   * a slow disk never keeps the buffer's memory from being freed.
+   */
+  public static void write(Path file, ByteBuffer bytes) throws IOException {
+    byte[] chunk = new byte[Math.min(bytes.remaining(), WRITE_BYTES)];
+    try (OutputStream out = Files.newOutputStream(file)) {
+      for (ByteBuffer rest = bytes.duplicate(); rest.hasRemaining(); ) {
+        int length = Math.min(rest.remaining(), chunk.length);
+        rest.get(chunk, 0, length);
+        out.write(chunk, 0, length);
+      }
+    }
   }
 
   /** A file that cannot be deleted only wastes disk, until the next run. */
