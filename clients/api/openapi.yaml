@@ -1141,6 +1141,22 @@ paths:
               schema: {$ref: '#/components/schemas/UpgradeStatus'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/cells/{cell}/absence:
+    parameters:
+      - $ref: '#/components/parameters/cell'
+    get:
+      operationId: cell_absence
+      tags: [Cluster]
+      summary: Say which cluster forgetting a cell would write off, or 409 while the cell is up
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The cell is silent
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/CellAbsence'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/cells/{cell}:
     parameters:
       - $ref: '#/components/parameters/cell'
@@ -2568,7 +2584,17 @@ components:
         assume_stopped:
           type: boolean
           default: false
-          description: Forget it even if its coordinators are not known to be stopped or fenced.
+          description: >-
+            Your word that the cell is stopped for good, without which the call gets 409.
+            `tidemark forget-cell --old-store` gives it once it has evicted the cell.
+
+    CellAbsence:
+      type: object
+      properties:
+        cluster:
+          type: string
+          description: >-
+            The id by which the cell's store knows it, unless the first cell has only heard of it.
 
     CellList:
       type: object

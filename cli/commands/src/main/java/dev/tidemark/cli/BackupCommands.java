@@ -81,7 +81,13 @@ abstract class BackupCommands implements Callable<Integer> {
       name = "restore",
       description = "Fill a new cluster, or add one collection, from a backup or an archive.")
   static final class Restore extends BackupCommands {
-    @Mixin AssumeStopped assumeStopped;
+    @Option(
+        names = "--replace",
+        description =
+            "Take the place of the backup's cluster, which ends it for good. Without this, the new cluster is a copy. --archive always replaces.")
+    boolean replace;
+
+    @Mixin OldCluster old;
 
     @ArgGroup(exclusive = false)
     @Nullable CollectionRestore one;
@@ -102,6 +108,18 @@ abstract class BackupCommands implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+      if (one != null && (replace || old.store != null)) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "--collection replaces no cluster, so give neither --replace nor --old-store");
+      }
+      if (old.store != null && (archive == null ? !replace : !old.store.equals(archive.store))) {
+        throw new ParameterException(
+            spec.commandLine(),
+            archive == null
+                ? "--old-store needs --replace"
+                : "--archive names the old store, so give no other --old-store");
+      }
       if (archive == null) {
         return super.call();
       }
@@ -127,9 +145,13 @@ abstract class BackupCommands implements Callable<Integer> {
 
     private void restoreAll(RemoteCatalog catalog, ObjectStore archived, ArchiveOptions from)
         throws IOException {
-      var assumed = new ArchiveRecovery.Assumed(assumeStopped.given, from.assumeComplete);
       ArchiveRecovery.Result result =
-          new ArchiveRecovery(catalog, archived, assumed, System::currentTimeMillis)
+          new ArchiveRecovery(
+                  catalog,
+                  archived,
+                  old.evictor(output),
+                  from.assumeComplete,
+                  System::currentTimeMillis)
               .restore(from.wanted());
       result.notes().forEach(output::note);
       report(result.manifest());
@@ -162,8 +184,21 @@ abstract class BackupCommands implements Callable<Integer> {
     Manifest transfer(
         RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
-      return Recovery.restore(
-          catalog, objects, backup, assumeStopped.given, System::currentTimeMillis, progress);
+      var recovery = new Recovery(catalog, objects, backup, System::currentTimeMillis, progress);
+      if (!replace) {
+        Manifest copied = recovery.copy();
+        output.note(
+            "This is a copy, since --replace was not given. The backup's cluster is left alone, and so are its clients.");
+        return copied;
+      }
+      try (ObjectStore oldStore = old.openStore()) {
+        Recovery.Replaced replaced = recovery.replace(oldStore, old.evictor(output));
+        if (replaced.hasNewIdentity()) {
+          output.note(
+              "Without the old store, the cluster has a new identity. Restart its clients, unless another cell has survived and joins it.");
+        }
+        return replaced.manifest();
+      }
     }
 
     @Override

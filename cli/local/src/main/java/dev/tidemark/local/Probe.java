@@ -25,7 +25,9 @@ final class Probe implements AutoCloseable {
   /** Whether a query node has heard that its cell has been written off. */
   boolean isForgotten(URI node, String cell) {
     return ask(node.resolve("/readyz"))
-        .filter(reply -> reply.body().contains(ForgottenCell.notice(cell)))
+        .map(HttpResponse::body)
+        .filter(
+            why -> why.contains(ForgottenCell.notice(cell)) || why.contains(ForgottenCell.EVICTED))
         .isPresent();
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import dev.tidemark.api.CellAbsence;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
@@ -355,14 +356,15 @@ public final class Admin {
     return onNodes("DELETE", "/" + segment(node));
   }
 
-  /**
-   * Forgets a cell that is stopped for good, frees its names, and returns the cells that are left.
-   */
-  public List<String> forgetCell(String cell) {
-    return forgetCell(cell, new ForgetCellRequest(null));
+  /** Says whom forgetting a cell would write off, and fails while the cell is up. */
+  public CellAbsence cellAbsence(String cell) {
+    return calls.get("/v1/cells/" + segment(cell) + "/absence", CellAbsence.class);
   }
 
-  /** As {@link #forgetCell(String)}, which refuses a cell that is not known to be stopped. */
+  /**
+   * Forgets a cell, frees its names, and returns the cells that are left. The request must vouch
+   * that the cell is stopped for good. {@code tidemark forget-cell --old-store} makes sure of that.
+   */
   public List<String> forgetCell(String cell, ForgetCellRequest request) {
     return calls.change("DELETE", "/v1/cells/" + segment(cell), request, CellList.class).cells();
   }

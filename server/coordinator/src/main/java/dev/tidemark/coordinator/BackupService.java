@@ -1,11 +1,13 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.ReceiptBucket;
+import dev.tidemark.core.catalog.ServiceIdentity;
 import dev.tidemark.core.catalog.StagedReceipts;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.planner.RestoreStep;
@@ -39,10 +41,15 @@ import java.util.stream.Gatherers;
 final class BackupService {
   private static final int BUCKETS_PER_ENTRY = 32;
 
+  /** A later cell's line to the first. */
+  interface FirstCell {
+    <R> R ask(Call<R> call);
+  }
+
   private final Inbox inbox;
   private final CatalogReplica replica;
   private final Function<byte[], CompletableFuture<Boolean>> log;
-  private final Consumer<Call.Reserve> firstCell;
+  private final FirstCell firstCell;
   private final RestoreSteps steps;
   private final Supplier<Coordinators> own;
   private final Spool spool;
@@ -53,7 +60,7 @@ final class BackupService {
       Inbox inbox,
       CatalogReplica replica,
       Function<byte[], CompletableFuture<Boolean>> log,
-      Consumer<Call.Reserve> firstCell,
+      FirstCell firstCell,
       RestoreSteps steps,
       Supplier<Coordinators> own,
       Spool spool) {
@@ -153,17 +160,34 @@ final class BackupService {
       // Fails here, and not on every member, if the backup is not one that can be applied.
       CatalogImage restored = new Catalog(Restore.into(live, request.backup(), base)).image();
       if (!CellDirectory.idOf(live).isFirst()) {
-        firstCell.accept(
-            new Call.Reserve(
-                cell(live, own.get()),
-                cell(request.backup(), request.source().coordinators()),
-                CellDirectory.idOf(restored),
-                CellDirectory.namesOf(restored),
-                request.source().assumeStopped()));
+        reserve(live, restored, request);
       }
-      if (!request.source().onlyReserves()) {
+      if (!request.source().onlyChecks()) {
         commit(request.backup(), base);
       }
+    }
+  }
+
+  /** Only the first cell knows whose place a later cell's restore takes. */
+  private void reserve(CatalogImage live, CatalogImage restored, RemoteCatalog.Import request) {
+    LiveCatalog.Source source = request.source();
+    var call =
+        new Call.Reserve(
+            cell(live, own.get()),
+            cell(request.backup(), source.coordinators()),
+            CellDirectory.idOf(restored),
+            CellDirectory.namesOf(restored),
+            true,
+            ServiceIdentity.of(request.backup(), source.coordinators().group()));
+    Call.Absence replaced = firstCell.ask(new Call.WhoIsReplaced(call));
+    if (!source.assumeStopped() && !replaced.isAmong(source.evicted())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "other coordinators are cell %s, and could go on acknowledging writes that nobody sees. Give --replace, and their store as --old-store, so that they are evicted. If that store is gone, stop them for good and give --replace --assume-stopped"
+              .formatted(replaced.cell()));
+    }
+    if (!source.onlyChecks()) {
+      var _ = firstCell.ask(call);
     }
   }
 

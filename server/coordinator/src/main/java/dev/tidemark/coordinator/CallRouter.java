@@ -2,7 +2,6 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.archive.ArchiveService;
 import dev.tidemark.coordinator.cells.CellFence;
-import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.trace.LastMinute;
@@ -108,8 +107,6 @@ record CallRouter(
 
   private <R> CompletableFuture<R> plan(Call<R> call) {
     return switch (Call.unguarded(call)) {
-      case Call.Replacing replacing ->
-          Predecessors.clearWayFor(replacing, inbox::call, wire).thenCompose(_ -> inbox.call(call));
       case Call.Create _ -> restore.create(() -> inbox.call(call));
       // It holds though it gets 404. Its node would repeat a 503 for ever, and hold a create back.
       case Call.Fence _ -> inbox.call(call);

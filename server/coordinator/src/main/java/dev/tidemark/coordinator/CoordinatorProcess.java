@@ -9,7 +9,6 @@ import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellFlags;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.cells.Eviction;
-import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.cells.SleepDetector;
 import dev.tidemark.coordinator.cells.StoreLease;
 import dev.tidemark.coordinator.disk.DataDirectory;
@@ -248,7 +247,6 @@ public final class CoordinatorProcess implements AutoCloseable {
   private void listen(CoordinatorConfig config, CellHeartbeat heartbeat) throws IOException {
     roster.watch(this::announce);
     Handlers ofCells = heartbeat.addTo(flags.addTo(reach.addTo(peers.handlers())));
-    Predecessors.addTo(ofCells, roster::coordinators, fence);
     archive.addTo(ofCells);
     String address =
         wire.listen(

@@ -1,9 +1,7 @@
 package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -16,7 +14,6 @@ import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.calls.CallRules;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Counters;
@@ -24,36 +21,24 @@ import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.CellId;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
-import dev.tidemark.core.protocol.Lineage;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
-import dev.tidemark.store.Tenancy;
-import dev.tidemark.store.Volume;
 import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,9 +47,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private static final long NOON = 1_800_000_000_000L;
-  private static final Cells ALONE = new Cells(CellId.FIRST, 0, List.of());
-  private static final Cells.Member EAST = cell("east", 7, 0);
-  private static final Cells.Member WEST = cell("west", 8, 0);
 
   /** A write, and a setting that came right after it. */
   private record Sealed(String collection, Call.Write write, Call.Guarded<?> setting, long change) {
@@ -119,13 +101,13 @@ class BackupTest {
   private Shop restore(Shop into, long nowMs) throws IOException {
     copied.set(0);
     Manifest manifest =
-        Recovery.restore(
-            into,
-            into.store,
-            BackupLocation.of(backup),
-            false,
-            () -> nowMs,
-            _ -> copied.incrementAndGet());
+        new Recovery(
+                into,
+                into.store,
+                BackupLocation.of(backup),
+                () -> nowMs,
+                _ -> copied.incrementAndGet())
+            .copy();
     for (StoredObject object : manifest.objects()) {
       assertThat(into.store.read(object)).hasSize((int) object.length());
     }
@@ -189,21 +171,6 @@ class BackupTest {
       @Override
       public void hold(Call.HoldFiles files) {
         onHold.accept(files.files());
-      }
-
-      @Override
-      public boolean isStopped(Coordinators other) {
-        throw new AssertionError();
-      }
-
-      @Override
-      public boolean answers(Coordinators other) {
-        throw new AssertionError();
-      }
-
-      @Override
-      public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
-        throw new AssertionError();
       }
 
       @Override
@@ -298,7 +265,7 @@ class BackupTest {
     assertThatThrownBy(
             () -> Backup.take(shop, shop.store, BackupLocation.of(backup), "quiet", NOON, _ -> {}))
         .hasMessageContaining("would erase");
-    assertThatThrownBy(() -> Recovery.restore(fresh, fresh.store, one, false, () -> NOON, _ -> {}))
+    assertThatThrownBy(() -> new Recovery(fresh, fresh.store, one, () -> NOON, _ -> {}).copy())
         .hasMessageContaining("--collection quiet");
     shop.apply(new CatalogRecord.Dropped("quiet"));
     assertThatThrownBy(() -> Backup.take(shop, shop.store, one, "quiet", NOON, _ -> {}))
@@ -344,19 +311,6 @@ class BackupTest {
   }
 
   @Test
-  void intoTheOldStoreItCopiesOnlyWhatIsMissing() throws IOException {
-    take(shop);
-    shop.compact("busy");
-    restore(cluster("store"), NOON);
-    assertThat(copied).hasValue(4);
-
-    shop.store.confineTo(() -> new StoreId(shop.group(), 1));
-    assertThatIOException()
-        .as("the old cluster, should it wake")
-        .isThrownBy(() -> shop.store.delete(shop.state("busy").files()));
-  }
-
-  @Test
   void onlyItsOwnClusterOrOneRestoredFromItMayReplaceIt() throws IOException {
     Manifest taken = take(shop);
     Shop empty = cluster("empty");
@@ -397,8 +351,9 @@ class BackupTest {
 
     for (String from : List.of("stranger", "older")) {
       Shop other = cluster("from-" + from);
-      Recovery.restore(
-          other, other.store, BackupLocation.of(dir.resolve(from)), false, () -> NOON + 1, _ -> {});
+      new Recovery(
+              other, other.store, BackupLocation.of(dir.resolve(from)), () -> NOON + 1, _ -> {})
+          .copy();
       assertThatThrownBy(() -> take(other)).as(from).hasMessageContaining("would erase");
     }
   }
@@ -505,8 +460,8 @@ class BackupTest {
     try (ObjectStore mistyped = ObjectStore.open(dir.resolve("mistyped").toString())) {
       assertThatThrownBy(
               () ->
-                  Recovery.restore(
-                      fresh, mistyped, BackupLocation.of(backup), false, () -> NOON, _ -> {}))
+                  new Recovery(fresh, mistyped, BackupLocation.of(backup), () -> NOON, _ -> {})
+                      .copy())
           .hasMessageContaining("not the new cluster's store");
       assertThat(mistyped.list(null, 10).files()).isEmpty();
       assertThatThrownBy(() -> restore(new Shop(mistyped), NOON))
@@ -537,7 +492,7 @@ class BackupTest {
     assertThatThrownBy(() -> restore(cluster("new"), NOON - 1)).hasMessageContaining("clock");
 
     Files.writeString(objectFiles().getFirst(), "rows 9999");
-    Shop fresh = cluster("new");
+    Shop fresh = cluster("newer");
     assertThatIOException().isThrownBy(() -> restore(fresh, NOON)).withMessageContaining("damaged");
     assertThat(fresh.catalog.collections()).isEmpty();
   }
@@ -546,459 +501,6 @@ class BackupTest {
     try (Stream<Path> paths = Files.walk(backup.resolve("objects"))) {
       return paths.filter(Files::isRegularFile).toList();
     }
-  }
-
-  @Test
-  void aStoreIsNotTakenFromAClusterThatMayRunThoughItsClaimIsGone() throws IOException {
-    take(shop);
-    Shop fresh = cluster("store");
-    fresh.running.add(shop.coordinators());
-    fresh.reachable.put(shop.coordinators(), ALONE);
-
-    assertThatThrownBy(() -> restore(fresh, NOON)).hasMessageContaining("--assume-stopped");
-    ThrowingCallable assuming =
-        () ->
-            Recovery.restore(
-                fresh, fresh.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
-    assertThatThrownBy(assuming).hasMessageContaining("still answers");
-    assertKeepsItsStore(shop);
-
-    fresh.reachable.clear();
-    assertThatCode(assuming).doesNotThrowAnyException();
-    assertThat(shop.store.tenancy().exchangeNotes(shop.group(), List.of()))
-        .containsExactly(Tenancy.EVICTED);
-  }
-
-  private static void assertKeepsItsStore(Shop old) throws IOException {
-    assertThat(old.store.hasMark(new StoreId(old.group(), 1))).isTrue();
-    assertThat(old.store.tenancy().exchangeNotes(old.group(), List.of()))
-        .containsExactly(Tenancy.MARKED);
-  }
-
-  /** A lone coordinator of 0.4.0 reads no note, and its workers no mark. */
-  @Test
-  void norFromOneOfAnEarlierReleaseWhichLeftOnlyItsFiles() throws IOException {
-    take(shop);
-    Files.move(dir.resolve("store/stores"), dir.resolve("marks"));
-    Files.move(dir.resolve("store/addresses"), dir.resolve("addresses"));
-
-    assertThatThrownBy(() -> restore(cluster("store"), NOON)).hasMessageContaining("not on record");
-  }
-
-  @Test
-  void aDamagedBackupTakesNothingFromTheOldCluster() throws IOException {
-    take(shop);
-    shop.compact("busy");
-    for (Path file : objectFiles()) {
-      Files.delete(file);
-    }
-
-    assertThatIOException()
-        .isThrownBy(() -> restore(cluster("store"), NOON))
-        .withMessageContaining("damaged");
-    assertKeepsItsStore(shop);
-  }
-
-  @Test
-  void aBackupOnAFullDiskIsRestoredWithoutANote() throws IOException {
-    take(shop);
-    Volume disk = BackupLocation.of(backup).volume();
-    InvocationHandler full =
-        (_, method, arguments) ->
-            switch (method.getName()) {
-              case "put" -> throw new IOException("No space left on device");
-              case "isFull" -> true;
-              default -> method.invoke(disk, arguments);
-            };
-    var volume =
-        (Volume)
-            Proxy.newProxyInstance(
-                Volume.class.getClassLoader(), new Class<?>[] {Volume.class}, full);
-    Shop fresh = cluster("new");
-
-    Recovery.restore(fresh, fresh.store, new BackupLocation(volume), false, () -> NOON, _ -> {});
-
-    assertThat(fresh.catalog.collection("busy")).isPresent();
-  }
-
-  /** A file in the place of the notes' folder fails them as a full volume does. */
-  @Test
-  void aBackupThatFailsToTakeANoteTakesNothingAndFailsNoRestoreThatIsDone() throws IOException {
-    take(shop);
-    shop.compact("busy");
-    Path notes = Files.createFile(backup.resolve("restores"));
-    Shop fresh = cluster("store");
-    assertThatIOException().isThrownBy(() -> restore(fresh, NOON));
-    assertKeepsItsStore(shop);
-
-    Files.delete(notes);
-    LongConsumer fillTheVolume =
-        _ -> {
-          synchronized (notes) {
-            if (notes.toFile().isDirectory()) {
-              assertThatNoException().isThrownBy(() -> Files.move(notes, dir.resolve("moved")));
-              assertThatNoException().isThrownBy(() -> Files.createFile(notes));
-            }
-          }
-        };
-    Recovery.restore(
-        fresh, fresh.store, BackupLocation.of(backup), false, () -> NOON, fillTheVolume);
-    assertThat(notes).isRegularFile();
-    assertThat(fresh.catalog.collections()).hasSize(2);
-  }
-
-  @Test
-  void aCopyOfARunningClusterTakesNothingFromItButAFirstCellsPlaceIsKept() throws IOException {
-    take(shop);
-    Shop copy = cluster("copy");
-    copy.running.add(shop.coordinators());
-    copy.reachable.put(shop.coordinators(), ALONE);
-    assertThat(restore(copy, NOON).store.tenancy().exchangeNotes(shop.group(), List.of()))
-        .isEmpty();
-
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    heir.running.add(shop.coordinators());
-    assertThatThrownBy(() -> restore(heir, NOON + 1)).hasMessageContaining("the old first cell");
-    heir.running.clear();
-    heir.reachable.put(EAST.coordinators(), listOf(EAST));
-    restore(heir, NOON + 1);
-
-    Shop third = cluster("third");
-    third.running.add(heir.coordinators());
-    assertThatThrownBy(() -> restore(third, NOON + 2)).hasMessageContaining("the old first cell");
-  }
-
-  @Test
-  void norIsItTakenByABackupFromBeforeItHadOtherCells() throws IOException {
-    take(shop);
-    Shop heir = cluster("heir");
-    heir.running.add(shop.coordinators());
-    assertThatThrownBy(() -> restore(heir, NOON))
-        .as("cut off")
-        .hasMessageContaining("the backup's cluster is not known to be stopped");
-
-    heir.reachable.put(shop.coordinators(), listOf(EAST));
-    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("the old first cell");
-  }
-
-  @Test
-  @KnownBug(
-      id = "CELL-8",
-      fails = "a cell that the backup knows nothing of",
-      limit = "backup.md#what-a-restore-replaces")
-  void aStoppedClusterThatHasGainedACellSinceItsBackupCannotBeOpenedAgain() throws IOException {
-    take(shop);
-    Shop heir = cluster("heir");
-    heir.reachable.put(EAST.coordinators(), listOf(EAST));
-
-    assertThat(catchThrowable(() -> restore(heir, NOON)) != null || hasBeenTold(heir, EAST))
-        .as("a cell that the backup knows nothing of")
-        .isTrue();
-  }
-
-  @Test
-  void aFirstCellIsRestoredOnlyOnceEveryOtherCellCanBeTold() throws IOException {
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("cell east cannot be told");
-
-    heir.reachable.put(EAST.coordinators(), listOf(EAST, WEST));
-    assertThatThrownBy(() -> restore(heir, NOON))
-        .as("a cell that is newer than the backup")
-        .hasMessageContaining("cell west cannot be told");
-    assertThat(hasBeenTold(heir, EAST)).as("by a restore that was refused").isFalse();
-
-    heir.reachable.put(WEST.coordinators(), listOf(EAST, WEST));
-    restore(heir, NOON);
-    assertThat(List.of(EAST, WEST)).allMatch(cell -> hasBeenTold(heir, cell));
-  }
-
-  @Test
-  void aCellThatHasBeenRestoredSinceIsToldInThePlaceOfTheOldOne() throws IOException {
-    shop.apply(new CatalogRecord.CellsSet(listOf(EAST, WEST)));
-    take(shop);
-    Shop heir = cluster("heir");
-    Cells.Member restored = cell("west", 8, 100);
-    heir.running.add(WEST.coordinators());
-    heir.reachable.put(EAST.coordinators(), listOf(EAST, restored));
-    heir.reachable.put(restored.coordinators(), listOf(EAST, restored));
-
-    assertThat(hasBeenTold(restore(heir, NOON), restored)).isTrue();
-  }
-
-  @Test
-  void soAreTheNewCoordinatorsOfALostCellOnceTheyHaveJoined() throws IOException {
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    var fresh =
-        new Cells.Member(
-            cell("east", 9, 0).id(), List.of(), false, cell("new", 9, 0).coordinators());
-    var joined = new Cells(CellId.FIRST, 1, List.of(fresh));
-    heir.apply(new CatalogRecord.CellsSet(joined));
-    heir.reachable.put(fresh.coordinators(), joined);
-    heir.running.add(EAST.coordinators());
-    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("cell east cannot be told");
-
-    heir.running.clear();
-    assertThat(hasBeenTold(restore(heir, NOON), fresh)).isTrue();
-  }
-
-  @Test
-  void theFirstCellThatTheOthersFollowMustBeStoppedThoughNoNoteNamesIt() throws IOException {
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    var successor =
-        new Cells.Member(CellId.FIRST, List.of(), false, new Coordinators(9, List.of("s1:7100")));
-    heir.running.add(successor.coordinators());
-    heir.reachable.put(EAST.coordinators(), new Cells(EAST.id(), 2, List.of(successor, EAST)));
-
-    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("s1:7100");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onTheOperatorsWordThoseInReachAreStillToldUnlessTheOldOneMayBeLive(boolean trial)
-      throws IOException {
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    heir.reachable.put(EAST.coordinators(), listOf(EAST, WEST));
-    if (trial) {
-      heir.running.add(shop.coordinators());
-    }
-    Recovery.restore(heir, heir.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
-
-    assertThat(hasBeenTold(heir, EAST)).isEqualTo(!trial);
-    assertThat(heir.catalog.directory().cells().orElseThrow().hasReplaced(shop.group()))
-        .as("for the cells that join it")
-        .isTrue();
-  }
-
-  @Test
-  @KnownBug(
-      id = "CELL-17",
-      fails = "a cell that was out of reach",
-      limit = "cells.md#backup-and-restore")
-  void andSoAreThoseOutOfReach() throws IOException {
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    Recovery.restore(heir, heir.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
-    heir.reachable.put(EAST.coordinators(), listOf(EAST));
-
-    assertThat(hasBeenTold(heir, EAST)).as("a cell that was out of reach").isTrue();
-  }
-
-  @Test
-  void aTrialCopyTellsNobodyOfALiveFirstCellThatHasMovedSinceTheBackup() throws IOException {
-    addACell();
-    take(shop);
-    Shop trial = cluster("trial");
-    var moved = new Coordinators(shop.group(), List.of("moved:7100"));
-    var first = new Cells.Member(CellId.FIRST, List.of(), false, moved);
-    trial.running.add(moved);
-    trial.reachable.put(EAST.coordinators(), new Cells(EAST.id(), 2, List.of(first, EAST)));
-    Recovery.restore(trial, trial.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
-
-    assertThat(hasBeenTold(trial, EAST)).isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCopyOfAFirstCellThatAnswersHasNotReplacedIt(boolean hasCells) throws IOException {
-    if (hasCells) {
-      addACell();
-    }
-    take(shop);
-    Shop trial = trialCopy("trial", NOON);
-
-    assertThat(trial.catalog.directory().cells().filter(it -> it.hasReplaced(shop.group())))
-        .isEmpty();
-    assertThat(trial.catalog.provenance().beside()).containsExactly(shop.group());
-  }
-
-  @Test
-  void clientsMayFollowARestoreButNotACopyOfAClusterThatRuns() throws IOException {
-    take(shop);
-    Shop trial = trialCopy("trial", NOON);
-    assertThat(trial.catalog.provenance().ancestor()).as("whose clients may follow").isZero();
-    assertThat(restore(cluster("heir"), NOON + 1).catalog.provenance().ancestor())
-        .isEqualTo(shop.group());
-
-    backup = dir.resolve("backup of the copy");
-    take(trial, trial.store);
-    assertThat(restore(cluster("its heir"), NOON + 2).catalog.provenance().ancestor())
-        .isEqualTo(trial.group());
-  }
-
-  @Test
-  void theyMayFollowOnlyFromAClusterThatTheRestoreKnowsToBeGone() throws IOException {
-    shop.apply(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
-    take(shop);
-    Shop heir = restore(cluster("heir"), NOON);
-    Shop beside = cluster("beside the heir");
-    beside.running.add(heir.coordinators());
-    beside.reachable.put(heir.coordinators(), listOf());
-
-    assertThat(restore(beside, NOON + 1).catalog.provenance().replaces())
-        .containsExactly(shop.group());
-    assertThat(restore(cluster("after both"), NOON + 2).catalog.provenance().replaces())
-        .containsExactlyInAnyOrder(shop.group(), heir.group(), beside.group());
-
-    backup = dir.resolve("backup of the heir");
-    heir.apply(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
-    take(heir, heir.store);
-    assertThat(restore(cluster("its heir"), NOON + 3).catalog.provenance().replaces())
-        .containsExactly(heir.group(), shop.group());
-  }
-
-  @Test
-  void aRehearsalBesideTheFirstCellThatTheOthersFollowIsACopy() throws IOException {
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    Shop rehearsal = cluster("rehearsal");
-    rehearsal.apply(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
-    rehearsal.running.add(heir.coordinators());
-    rehearsal.reachable.put(heir.coordinators(), listOf(EAST));
-    var first = new Cells.Member(CellId.FIRST, List.of(), false, heir.coordinators());
-    rehearsal.reachable.put(EAST.coordinators(), new Cells(EAST.id(), 1, List.of(first, EAST)));
-    Recovery.restore(
-        rehearsal, rehearsal.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
-
-    assertThat(rehearsal.catalog.provenance().ancestor()).isZero();
-    assertThat(rehearsal.catalog.directory().cells().orElseThrow().lineage().copy()).isNotZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soIsOneBesideAnEarlierRestoreUnlessThatWasATrial(boolean wasATrial) throws IOException {
-    addACell();
-    take(shop);
-    Shop earlier = cluster("earlier");
-    Recovery.restore(earlier, earlier.store, BackupLocation.of(backup), true, () -> NOON, _ -> {});
-    var lineage = new Lineage(List.of(), List.of(), List.of(), wasATrial ? 7 : 0);
-    Shop later = cluster("later");
-    later.running.add(earlier.coordinators());
-    later.reachable.put(
-        earlier.coordinators(),
-        new Cells(CellId.FIRST, 1, listOf(EAST).all(), List.of(), List.of(), 0, lineage));
-    Recovery.restore(later, later.store, BackupLocation.of(backup), true, () -> NOON + 1, _ -> {});
-
-    assertThat(later.catalog.provenance().ancestor()).isEqualTo(wasATrial ? shop.group() : 0);
-  }
-
-  @Test
-  void trialCopiesLeaveNothingInTheLiveCells() throws IOException {
-    addACell();
-    take(shop);
-    trialCopy("monday", NOON);
-    Shop trial = trialCopy("tuesday", NOON + 1);
-
-    assertThat(trial.reachable.get(EAST.coordinators())).isEqualTo(listOf(EAST));
-  }
-
-  @Test
-  void aTrialCopyThatRunsOnDoesNotKeepTheCellsFromHearingOfARealRestore() throws IOException {
-    addACell();
-    take(shop);
-    Shop trial = trialCopy("trial", NOON);
-    Shop heir = cluster("heir");
-    heir.running.add(trial.coordinators());
-    heir.reachable.put(EAST.coordinators(), listOf(EAST));
-    Recovery.restore(heir, heir.store, BackupLocation.of(backup), true, () -> NOON + 1, _ -> {});
-
-    assertThat(hasBeenTold(heir, EAST)).isTrue();
-  }
-
-  @Test
-  void aClusterThatAnsweredAfterItsOwnRestoreHadFailedIsNoCopyOfItself() throws IOException {
-    Shop standby = cluster("standby");
-    var beside = Provenance.ofRestore(new Provenance.BackupId(1, 1, 1), List.of(standby.group()));
-    shop.catalog = new Catalog(shop.image().with(beside));
-    take(shop);
-
-    assertThat(restore(standby, NOON).catalog.provenance().beside()).isEmpty();
-  }
-
-  private Shop trialCopy(String name, long nowMs) throws IOException {
-    Shop trial = cluster(name);
-    trial.running.add(shop.coordinators());
-    trial.reachable.put(shop.coordinators(), listOf(EAST));
-    trial.reachable.put(EAST.coordinators(), listOf(EAST));
-    Recovery.restore(trial, trial.store, BackupLocation.of(backup), true, () -> nowMs, _ -> {});
-    return trial;
-  }
-
-  private boolean hasBeenTold(Shop by, Cells.Member cell) {
-    return by.tell(cell.coordinators(), List.of()).orElseThrow().hasReplaced(shop.group());
-  }
-
-  private static Cells.Member cell(String name, long origin, long generation) {
-    var at = new Coordinators(origin + generation, List.of(name + generation + ":7100"));
-    return new Cells.Member(new CellId(name, origin, generation), List.of(), false, at);
-  }
-
-  private Cells listOf(Cells.Member... later) {
-    var first = new Cells.Member(CellId.FIRST, List.of(), false, shop.coordinators());
-    return new Cells(CellId.FIRST, 1, Stream.concat(Stream.of(first), Stream.of(later)).toList());
-  }
-
-  private void addACell() {
-    shop.apply(new CatalogRecord.CellsSet(listOf(EAST)));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"backup", "store"})
-  void aClockThatIsBehindAnEarlierRestoreIsFoundOutByWhatTheyShare(String shared)
-      throws IOException {
-    take(shop);
-    long seen = restore(cluster("new"), NOON + 60_000).state("busy").current().number();
-    if (shared.equals("store")) {
-      useAnotherCopyOfTheBackup();
-    }
-    Shop second = cluster(shared.equals("store") ? "new" : "newer");
-
-    assertThatThrownBy(() -> restore(second, NOON + 1))
-        .hasMessageContaining("behind an earlier restore that the " + shared + " notes");
-    assertThat(restore(second, NOON + 60_001).state("busy").current().number()).isGreaterThan(seen);
-  }
-
-  @Test
-  void orByTheListOfACellThatHasSeenIt() throws IOException {
-    addACell();
-    take(shop);
-    Shop heir = cluster("heir");
-    heir.reachable.put(
-        EAST.coordinators(), new Cells(EAST.id(), Restore.base(NOON + 60_000), listOf(EAST).all()));
-
-    assertThatThrownBy(() -> restore(heir, NOON + 1))
-        .hasMessageContaining("that the other cells have seen");
-  }
-
-  private void useAnotherCopyOfTheBackup() throws IOException {
-    backup = dir.resolve("copy");
-    take(shop);
-  }
-
-  @Test
-  @KnownBug(
-      id = "STORE-7",
-      fails = "the second restore's version",
-      limit = "backup.md#after-a-restore")
-  void numbersRiseEvenIfEveryClockIsBehindAnEarlierRestoreThatLeftNoTrace() throws IOException {
-    take(shop);
-    long seen = restore(cluster("new"), NOON + 60_000).state("busy").current().number();
-    useAnotherCopyOfTheBackup();
-
-    assertThat(restore(cluster("newer"), NOON + 1).state("busy").current().number())
-        .as("the second restore's version")
-        .isGreaterThan(seen);
   }
 
   @Test
@@ -1011,8 +513,8 @@ class BackupTest {
       assertThat(
               catchThrowable(
                   () ->
-                      Recovery.restore(
-                          fresh, left, BackupLocation.of(backup), false, () -> NOON, _ -> {})))
+                      new Recovery(fresh, left, BackupLocation.of(backup), () -> NOON, _ -> {})
+                          .copy()))
           .as("a restore into the place that was left")
           .hasMessageContaining("a copy of the new cluster's store");
     }

@@ -11,7 +11,6 @@ import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -24,20 +23,21 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
+import dev.tidemark.store.LeaseNote;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
+import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** A catalog and its store, which a test changes as a planner and a worker would. */
 final class Shop implements LiveCatalog {
@@ -46,12 +46,6 @@ final class Shop implements LiveCatalog {
 
   final List<RecordBatch> batches = new ArrayList<>();
   final ObjectStore store;
-
-  /** The other clusters that have not been stopped. */
-  final List<Coordinators> running = new ArrayList<>();
-
-  /** The lists of cells of the other clusters that it can reach. */
-  final Map<Coordinators, Cells> reachable = new ConcurrentHashMap<>();
 
   private final long group = new Random().nextLong();
   Catalog catalog = new Catalog();
@@ -71,6 +65,14 @@ final class Shop implements LiveCatalog {
     store.mark(new StoreId(group, 1));
     store.tenancy().addAddresses(group, coordinators().addresses());
     apply(new CatalogRecord.StoreMarked(1));
+    return this;
+  }
+
+  /** As a leader of a finalized cluster would. */
+  Shop recordLease(Duration length) throws IOException {
+    store
+        .tenancy()
+        .exchangeNotes(group, List.of(new LeaseNote("c1", length).text(), Tenancy.ADD_ONLY));
     return this;
   }
 
@@ -151,22 +153,6 @@ final class Shop implements LiveCatalog {
 
   @Override
   public void hold(Call.HoldFiles files) {}
-
-  @Override
-  public boolean isStopped(Coordinators other) {
-    return !other.addresses().isEmpty() && !running.contains(other);
-  }
-
-  @Override
-  public boolean answers(Coordinators other) {
-    return running.contains(other) && reachable.containsKey(other);
-  }
-
-  @Override
-  public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
-    return Optional.ofNullable(
-        reachable.computeIfPresent(cell, (_, list) -> list.replacing(oldFirstCells)));
-  }
 
   @Override
   public List<ArchiveEnd> archiveEnds() {

@@ -205,8 +205,7 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
     var fresh = new Shop(ObjectStore.open(dir.resolve("new").toString())).markStore();
     CatalogImage empty = fresh.image();
     Path backup = copy(SAMPLES.resolve("backup"), "backup");
-    Recovery.restore(
-        fresh, fresh.store, BackupLocation.of(backup), false, () -> TAKEN_AT_MS, _ -> {});
+    new Recovery(fresh, fresh.store, BackupLocation.of(backup), () -> TAKEN_AT_MS, _ -> {}).copy();
     assertThat(fresh.image().with(empty.provenance()))
         .isEqualTo(Restore.into(empty, shop.image(), Restore.base(TAKEN_AT_MS)));
   }

@@ -29,7 +29,7 @@ class ArchiveRestoreTest {
   @Test
   void runningNodesServeTheLatestStateAndThenAnEarlierOne() throws IOException {
     try (LocalCluster cluster =
-        Clusters.named("archive-restore")
+        ShortLease.cluster("archive-restore")
             .nodes(2)
             .arguments(Role.COORDINATOR, "--history", "1h")
             .start()) {
@@ -66,7 +66,8 @@ class ArchiveRestoreTest {
       cluster.process("w1").restart(); // It joins the empty cluster, and marks the store for it.
       loseDisks(cluster);
       cluster.process("n2").restart();
-      cli.ok("restore", "--at=" + earlier);
+      // That empty cluster may have been lost before it had recorded a lease.
+      cli.ok("restore", "--at=" + earlier, "--assume-stopped");
       awaitRows(cluster, "in a segment", "in the tail");
       assertThat(write(http, "last")).isGreaterThan(next);
       compact(http);
@@ -80,7 +81,7 @@ class ArchiveRestoreTest {
   @Test
   void anArchiveThatEndsEarlyIsRefusedByNameAndOneThatNobodyConfirmsNeedsTheOperatorsWord()
       throws IOException {
-    try (LocalCluster cluster = Clusters.named("archive-end").nodes(1).start()) {
+    try (LocalCluster cluster = ShortLease.cluster("archive-end").nodes(1).start()) {
       var http = new Http(cluster.url());
       Path store = cluster.dir().resolve("store");
       String coordinator = "--coordinators=" + cluster.process("c1").address();

@@ -8,7 +8,6 @@ import dev.tidemark.local.ClusterOptions;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
-import dev.tidemark.local.Trees;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,18 +76,16 @@ class CellCuresTest {
     return version.get();
   }
 
-  /** Starts the cell anew, on empty disks and an empty store. */
+  /** Starts the cell anew, on empty disks and in its old store. */
   private static void replace(LocalCluster cluster, String cell) {
     of(cluster, cell).forEach(LocalProcess::wipe);
-    Stream.of("clusters", "stores")
-        .forEach(name -> Trees.delete(Path.of(cluster.store(cell), name)));
     of(cluster, cell).forEach(LocalProcess::start);
     cluster.processes(cell, Role.WORKER).forEach(LocalProcess::awaitReady);
   }
 
   @Test
   void aCellThatAPowerCutTookIsForgottenAndItsDirectoryStartsAgain() {
-    ClusterOptions options = small(Clusters.named("power-cut"));
+    ClusterOptions options = small(ShortLease.cluster("power-cut"));
     try (LocalCluster cluster = options.cells(2).start()) {
       fill(cluster, "home", FIRST, 3);
       cluster.killAll();
@@ -103,7 +99,8 @@ class CellCuresTest {
       assertThat(http.call("DELETE", "/v1/cells/" + SECOND, "").status()).isEqualTo(503);
       coordinators.forEach(LocalProcess::kill);
       coordinators.forEach(LocalProcess::start);
-      Eventually.holds(() -> cli(cluster).ok("forget-cell", SECOND));
+      Eventually.holds(
+          () -> cli(cluster).ok("forget-cell", SECOND, "--old-store=" + cluster.store(SECOND)));
       awaitRows(cluster.process("n1"), "home", 3, 0);
     }
     try (LocalCluster cluster = options.cells(1).start()) {
@@ -114,22 +111,24 @@ class CellCuresTest {
 
   @Test
   void aBackupIsRestoredAsOftenAsItsCellIsLostButNotBesideOneOfItsNames() {
-    try (LocalCluster cluster = small(Clusters.named("restored-cell")).cells(2).start()) {
+    try (LocalCluster cluster = small(ShortLease.cluster("restored-cell")).cells(2).start()) {
       fill(cluster, "shop", SECOND, 3);
       storeCli(cluster, SECOND).ok("backup", temp);
       of(cluster, SECOND).forEach(LocalProcess::kill);
-      Eventually.holds(() -> cli(cluster).ok("forget-cell", SECOND));
+      Eventually.holds(
+          () -> cli(cluster).ok("forget-cell", SECOND, "--old-store=" + cluster.store(SECOND)));
       for (int time = 0; time < 2; time++) {
         replace(cluster, SECOND);
-        storeCli(cluster, SECOND).ok("restore", temp);
+        storeCli(cluster, SECOND).ok("restore", temp, "--replace");
         awaitRows(cluster.process("n1"), "shop", 3, 0);
       }
 
       of(cluster, SECOND).forEach(LocalProcess::kill);
-      Eventually.holds(() -> cli(cluster).ok("forget-cell", SECOND));
+      Eventually.holds(
+          () -> cli(cluster).ok("forget-cell", SECOND, "--old-store=" + cluster.store(SECOND)));
       long live = fill(cluster, "shop", FIRST, 5);
       replace(cluster, SECOND);
-      assertThat(storeCli(cluster, SECOND).fails("restore", temp))
+      assertThat(storeCli(cluster, SECOND).fails("restore", temp, "--replace"))
           .contains("cell first has taken the name shop");
       cluster.startAll();
       cluster.nodes().forEach(node -> awaitRows(node, "shop", 5, live));
@@ -138,14 +137,14 @@ class CellCuresTest {
 
   @Test
   void ofTwoCollectionsWithOneNameTheOperatorKeepsOneAndItsVersionsStillRise() {
-    try (LocalCluster cluster = small(Clusters.named("clash")).start()) {
+    try (LocalCluster cluster = small(ShortLease.cluster("clash")).start()) {
       storeCli(cluster, FIRST).ok("backup", temp);
       cluster.addCell();
       fill(cluster, "shop", SECOND, 3);
       fill(cluster, "orders", SECOND, 4);
       of(cluster, SECOND).forEach(LocalProcess::kill);
       replace(cluster, FIRST);
-      storeCli(cluster, FIRST).ok("restore", temp);
+      storeCli(cluster, FIRST).ok("restore", temp, "--replace");
       long seen = fill(cluster, "shop", FIRST, 1);
       Function<URI, Http.Reply> write =
           node ->

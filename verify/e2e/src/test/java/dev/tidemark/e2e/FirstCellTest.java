@@ -10,16 +10,14 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.ServiceIdentity;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
-import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
@@ -30,14 +28,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A first cell that is restored elsewhere, and comes back. Most cells are one coordinator. */
+/**
+ * A first cell that is copied, or replaced on the operator's word and comes back. No cell has a
+ * store.
+ */
 class FirstCellTest {
   private static final String OPEN = "open";
   private static final String FENCED = "has not been replaced";
@@ -53,30 +54,28 @@ class FirstCellTest {
     join("east", "old");
   }
 
-  private void loseTheFirstCellAndRestoreIt(String... told) throws IOException {
-    CatalogImage backup = operate("old", RemoteCatalog::image);
-    Coordinators old = operate("old", RemoteCatalog::coordinators);
+  private void loseTheFirstCellAndReplaceIt() throws IOException {
+    restoreIntoNew(true);
     stop("old");
-
-    start("new", Optional.empty());
-    List<Long> replaced = List.of(old.group());
-    for (String cell : told) {
-      Coordinators at = operate(cell, RemoteCatalog::coordinators);
-      assertThat(this.<Optional<Cells>>operate("new", catalog -> catalog.tell(at, replaced)))
-          .isPresent();
-    }
-    restore(backup.replacing(replaced), old, List.of());
   }
 
   /** Takes the last step of a restore, which itself needs a store. */
-  private void restore(CatalogImage backup, Coordinators old, List<Long> beside) {
+  private void restoreIntoNew(boolean replaces) throws IOException {
+    CatalogImage backup = operate("old", RemoteCatalog::image);
+    Coordinators old = operate("old", RemoteCatalog::coordinators);
+    start("new", Optional.empty());
     operate(
         "new",
         catalog -> {
+          var id = new Provenance.BackupId(old.group(), 1, 1);
+          long own = catalog.coordinators().group();
           catalog.restore(
-              backup.with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1), beside)),
+              replaces
+                  ? ServiceIdentity.replacement(
+                      backup, id, catalog.image(), own, List.of(old.group()), OptionalLong.empty())
+                  : ServiceIdentity.copy(backup, id, catalog.image(), own),
               Restore.base(System.currentTimeMillis()),
-              new LiveCatalog.Source(old, false));
+              new LiveCatalog.Source(old, replaces, List.of()));
           return true;
         });
   }
@@ -87,93 +86,38 @@ class FirstCellTest {
   }
 
   @Test
-  void aCellThatHasBeenToldGoesOnAndOpensOnlyTheSuccessor() throws Exception {
-    loseTheFirstCellAndRestoreIt("east");
-    start("old", Optional.empty());
-    assertNeverOpensAndRetires();
-    assertThat(fence("east")).isEqualTo(OPEN);
-
-    stop("old");
-    addresses.put("heir", address("old"));
-    start("heir", Optional.empty());
-    Eventually.holds(
-        () -> assertThat(operate("heir", RemoteCatalog::image).directory()).isNotNull());
-  }
-
-  @Test
-  void aFirstCellThatOneCellHasLeftForItsSuccessorIsOpenedByNoOther() throws Exception {
-    join("west", "old");
-    loseTheFirstCellAndRestoreIt();
-    start("old", Optional.empty());
-    Eventually.holds(() -> assertThat(fence("old")).isEqualTo(OPEN));
-
-    stop("east");
-    join("east", "new");
-    Eventually.holds(() -> assertThat(fence("old")).contains(RETIRED));
-    assertNeverOpensAndRetires();
-    stop("old");
-    start("old", Optional.empty());
-    assertNeverOpensAndRetires();
-    Eventually.holds(() -> assertThat(fence("new")).isEqualTo(OPEN));
-  }
-
-  @Test
-  void aCellFencesAFirstCellThatItLeavesForAStrangerAndCanGoBack() throws Exception {
+  void aCellThatLeavesForAClusterThatWasStartedAfreshCanGoBack() throws Exception {
     start("new", Optional.empty());
     stop("east");
     join("east", "new");
-    Eventually.holds(() -> assertThat(fence("old")).contains(FENCED));
 
     stop("east");
     join("east", "old");
+    assertThat(fence("old")).isEqualTo(OPEN);
   }
 
   @Test
-  void aCellThatIsPointedAtATrialCopyStaysOutUntilTheLiveFirstCellHasStopped() throws Exception {
-    Coordinators old = operate("old", RemoteCatalog::coordinators);
-    start("new", Optional.empty());
-    restore(operate("old", RemoteCatalog::image), old, List.of(old.group()));
+  void aWrongJoinBetweenAServiceAndItsCopyChangesNeither() throws Exception {
+    restoreIntoNew(false);
+    join("west", "new");
     stop("east");
+    stop("west");
     start("east", Optional.of("new"));
+    start("west", Optional.of("old"));
 
     assertThat(fenceAfterSomeReports("east")).contains(FENCED);
-    assertThat(fence("old")).isEqualTo(OPEN);
-
-    stop("old");
-    Eventually.holds(() -> assertThat(fence("east")).isEqualTo(OPEN));
-    stop("east");
-    start("old", Optional.empty());
-    start("east", Optional.of("old"));
-    assertNeverOpensAndRetires();
-  }
-
-  /** The restore was told to assume it stopped, which is also how a lost one is replaced. */
-  @Test
-  @KnownBug(id = "CELL-21", fails = "the live first cell", limit = "cells.md#backup-and-restore")
-  void aWrongJoinDoesNotCloseALiveFirstCellThatATrialsRestoreCouldNotReach() throws Exception {
-    Coordinators old = operate("old", RemoteCatalog::coordinators);
-    start("new", Optional.empty());
-    restore(operate("old", RemoteCatalog::image).replacing(List.of(old.group())), old, List.of());
+    assertThat(fence("west")).contains(FENCED);
+    assertThat(List.of(fence("old"), fence("new"))).containsOnly(OPEN);
 
     stop("east");
-    join("east", "new");
-
-    assertThat(fence("old")).as("the live first cell").doesNotContain(RETIRED);
+    stop("west");
+    join("east", "old");
+    join("west", "new");
   }
 
   @Test
-  void aCellThatRestartsWithTheOldAddressesDoesNotOpenTheOldFirstCell() throws Exception {
-    loseTheFirstCellAndRestoreIt("east");
-    stop("east");
-    start("old", Optional.empty());
-    start("east", Optional.of("old"));
-
-    assertNeverOpensAndRetires();
-  }
-
-  @Test
-  void norDoesOneThatHasBeenWithTheSuccessor() throws Exception {
-    loseTheFirstCellAndRestoreIt();
+  void aCellThatHasBeenWithTheSuccessorDoesNotOpenTheOldFirstCell() throws Exception {
+    loseTheFirstCellAndReplaceIt();
     stop("east");
     join("east", "new");
     stop("east");
@@ -186,7 +130,7 @@ class FirstCellTest {
 
   @Test
   void norDoesACellThatNeverJoinedIt() throws Exception {
-    loseTheFirstCellAndRestoreIt("east");
+    loseTheFirstCellAndReplaceIt();
     stop("east");
     start("old", Optional.empty());
     start("west", Optional.of("old"));
@@ -196,45 +140,12 @@ class FirstCellTest {
   }
 
   @Test
-  void aCopyOfTheFirstCellCannotFenceACellThatDoesNotFollowIt() throws Exception {
-    loseTheFirstCellAndRestoreIt();
+  void aCellThatHasYetToJoinTheSuccessorIsNotForgottenThoughItIsSilentThere() throws Exception {
+    loseTheFirstCellAndReplaceIt();
 
     var forget = new Call.ForgetCell("east", 0, false);
-    Eventually.holds(
-        () -> assertThat(outcome("new", forget)).matches(OPEN + "|.*not known to be stopped.*"));
+    Eventually.holds(() -> assertThat(outcome("new", forget)).contains("not known to be stopped"));
     assertThat(fence("east")).isEqualTo(OPEN);
-  }
-
-  @Test
-  void followersThatWereFencedAreWitnessesAgainOnceTheirCellIsRecognised() throws Exception {
-    List<Member> three =
-        Stream.of("g1", "g2", "g3").map(id -> new Member(id, address(id))).toList();
-    for (Member member : three) {
-      running.put(
-          member.id(),
-          CoordinatorProcess.start(
-              CoordinatorConfig.of(member.id(), three, dir.resolve(member.id()))));
-    }
-    for (String first : List.of("g1", "old", "g1")) {
-      stop("east");
-      join("east", first);
-    }
-
-    enum Testimony {
-      WITNESS,
-      UNSURE,
-      REFUSED
-    }
-    Method<Boolean, Testimony> testify = Method.of(13, Boolean.class, Testimony.class);
-    try (var wire = new Wire("member", 1, WireOptions.DEFAULT)) {
-      wire.joinCluster(operate("g1", RemoteCatalog::coordinators).group());
-      Eventually.holds(
-          () ->
-              assertThat(three)
-                  .extracting(
-                      member -> Failures.await(wire.call(member.address(), testify, true, 1_000)))
-                  .containsOnly(Testimony.WITNESS));
-    }
   }
 
   /** Returns once that is in its log. */

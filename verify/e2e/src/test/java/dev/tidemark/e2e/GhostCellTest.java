@@ -2,19 +2,15 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.wire.FaultPlan;
-import dev.tidemark.wire.Wire;
-import dev.tidemark.wire.WireOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -26,8 +22,7 @@ class GhostCellTest {
 
   @Test
   void aForgottenCellAcknowledgesNothingFromItsFirstMomentAwake() {
-    try (LocalCluster cluster =
-        Clusters.named("ghost").cells(2).nodes(1).faultHooks(true).start()) {
+    try (LocalCluster cluster = Clusters.named("ghost").cells(2).nodes(1).start()) {
       var service = new Http(cluster.url());
       var ghost = new Http(cluster.process("cell2-n1").url());
       Eventually.holds(() -> service.put(SHOP, IN_SECOND).ok());
@@ -35,13 +30,7 @@ class GhostCellTest {
       List<LocalProcess> second =
           cluster.processes().stream().filter(process -> process.cell().equals(SECOND)).toList();
 
-      // A request to fence would wait in the ghost's sockets, and do what its sleep alone must.
       List<LocalProcess> first = cluster.processes("first", Role.COORDINATOR);
-      Set<String> fencers = linesOf(first);
-      for (LocalProcess member : cluster.processes(SECOND, Role.COORDINATOR)) {
-        cutOff(member, fencers);
-        Eventually.holds(() -> assertThat(member.log()).content().contains("Fault hooks: "));
-      }
 
       second.forEach(LocalProcess::pause);
       // These wait in the ghost's sockets, so they are the first things that it reads.
@@ -72,9 +61,9 @@ class GhostCellTest {
 
   @Test
   @Tag("slow")
-  void aCellThatRunsOnIsKeptWhileOutOfReachAndFencedBeforeItIsForgotten() {
+  void aCellThatRunsOnOutOfReachIsEvictedBeforeItIsForgotten() {
     try (LocalCluster cluster =
-        Clusters.named("cut-off").cells(2).nodes(1).faultHooks(true).start()) {
+        ShortLease.cluster("cut-off").cells(2).nodes(1).faultHooks(true).start()) {
       var ghost = new Http(cluster.process("cell2-n1").url());
       Eventually.holds(() -> ghost.put(SHOP, IN_SECOND).ok());
       Eventually.holds(() -> ghost.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
@@ -83,24 +72,14 @@ class GhostCellTest {
       List<LocalProcess> members = cluster.processes(SECOND, Role.COORDINATOR);
       members.forEach(member -> cutOff(member, Set.of("c1", "c2", "c3")));
 
-      members.getLast().pause();
       Eventually.holds(
           () -> assertThat(cli.fails("forget-cell", SECOND)).contains("not known to be stopped"));
-      members.getLast().kill();
-      cli.ok("forget-cell", SECOND);
+      assertThat(cli.fails("forget-cell", SECOND, "--old-store=" + cluster.store("first")))
+          .contains("not the store of cell " + SECOND);
+      Eventually.holds(() -> ghost.post(SHOP + "/rows", "{\"id\": \"kept\"}").ok());
+      cli.ok("forget-cell", SECOND, "--old-store=" + cluster.store(SECOND));
 
       assertThat(ghost.post(SHOP + "/rows", "{\"id\": \"lost\"}").status()).isEqualTo(503);
-    }
-  }
-
-  /** What the first cell's coordinators are called when they ask another's to fence. */
-  private static Set<String> linesOf(List<LocalProcess> first) {
-    try (var wire = new Wire("operator", 1, WireOptions.DEFAULT)) {
-      long group =
-          new RemoteCatalog(wire, List.of(first.getFirst().address())).coordinators().group();
-      return first.stream()
-          .map(it -> "first/%x/%s".formatted(group, it.id()))
-          .collect(Collectors.toSet());
     }
   }
 

@@ -52,7 +52,7 @@ class LargeCatalogTest {
       remote.restore(
           catalog.image().with(origin),
           Restore.base(System.currentTimeMillis()),
-          new LiveCatalog.Source(Coordinators.UNKNOWN, false));
+          new LiveCatalog.Source(Coordinators.UNKNOWN, false, List.of()));
       CatalogImage image = remote.image();
 
       List<Checkpoint> kept = image.collections().getFirst().checkpoints();

@@ -53,7 +53,7 @@ class LostDisksTest {
 
   @Test
   void theyCanBeRestoredIntoThoughTheyHaveRestartedSince() {
-    try (LocalCluster cluster = Clusters.named("lost-disks-twice").nodes(1).start()) {
+    try (LocalCluster cluster = ShortLease.cluster("lost-disks-twice").nodes(1).start()) {
       var http = new Http(cluster.url());
       SetUp.run(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
       Eventually.holds(
@@ -78,7 +78,7 @@ class LostDisksTest {
   @Test
   void theArchivesEndIsKnownOnceStatusShowsNoLag() {
     try (LocalCluster cluster =
-        Clusters.named("lost-disks-at-once").nodes(1).faultHooks(true).start()) {
+        ShortLease.cluster("lost-disks-at-once").nodes(1).faultHooks(true).start()) {
       var http = new Http(cluster.url());
       List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
       List<LocalProcess> others =

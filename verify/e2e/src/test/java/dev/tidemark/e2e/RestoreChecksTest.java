@@ -45,7 +45,7 @@ class RestoreChecksTest {
       CatalogImage friday =
           CatalogImage.EMPTY.with(Provenance.ofRestore(new Provenance.BackupId(1, 5, 5)));
       long now = Restore.base(System.currentTimeMillis());
-      var source = new LiveCatalog.Source(Coordinators.UNKNOWN, false);
+      var source = new LiveCatalog.Source(Coordinators.UNKNOWN, false, List.of());
       long behind = now / 2;
 
       catalog.restore(monday, behind, source);

@@ -1,11 +1,8 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.catalog.collection.CollectionState;
-import dev.tidemark.core.protocol.CellId;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.FeatureLevels;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -63,16 +60,8 @@ public record CatalogImage(
         usage);
   }
 
-  /** A first cell's backup, as it is restored in the place of those groups. */
-  public CatalogImage replacing(List<Long> groups) {
-    if (groups.isEmpty()) {
-      return this;
-    }
-    CellDirectory.Image old =
-        Objects.requireNonNullElse(
-            directory, new CellDirectory.Image(new Cells(CellId.FIRST, 0, List.of()), Map.of()));
-    return with(
-        new CellDirectory.Image(old.cells().replacing(groups), old.homes()), provenance, receipts);
+  CatalogImage with(CellDirectory.@Nullable Image cells, Provenance other) {
+    return with(cells, other, receipts);
   }
 
   public CatalogImage with(Provenance other) {

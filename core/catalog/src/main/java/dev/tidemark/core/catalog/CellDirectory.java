@@ -92,9 +92,9 @@ public final class CellDirectory {
     var members = new LinkedHashMap<String, Cells.Member>();
     var homes = new LinkedHashMap<String, String>();
     Lineage lineage = saved == null ? Lineage.NONE : saved.cells().lineage();
-    long copy = live.level() < FeatureLevels.SECOND ? 0 : backup.provenance().copyIn(lineage, base);
+    long service = live.level() < FeatureLevels.SECOND ? 0 : serviceAfter(backup, lineage, base);
     if (saved != null) {
-      // With no gateways, a copy that is restored for a trial cannot reach the real cells.
+      // It has no gateways of a cell until that has joined it.
       for (Cells.Member member : saved.cells().all()) {
         members.put(member.name(), awaited(member, List.of()));
       }
@@ -115,8 +115,17 @@ public final class CellDirectory {
             here == null ? List.of() : here.cells().clashes(),
             0,
             new Lineage(
-                lineage.replaced(), backup.provenance().beside(), lineage.newcomers(), copy)),
+                lineage.replaced(), backup.provenance().beside(), lineage.newcomers(), service)),
         homes);
+  }
+
+  /** {@link ServiceIdentity} has put it in the backup's list, unless this replays a 0.6.0 trial. */
+  private static long serviceAfter(CatalogImage backup, Lineage lineage, long base) {
+    List<Long> beside = backup.provenance().beside();
+    if (beside.isEmpty() || backup.provenance().ancestor() != 0) {
+      return lineage.service();
+    }
+    return lineage.replaced().containsAll(beside) ? 0 : base;
   }
 
   /**

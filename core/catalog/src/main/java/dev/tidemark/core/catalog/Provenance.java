@@ -1,6 +1,5 @@
 package dev.tidemark.core.catalog;
 
-import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.FeatureLevels;
 import java.util.List;
 import java.util.Objects;
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param store the random number that marks its store, or 0 until a worker has marked one
  * @param stamp tells that store from copies of it, or 0. A fork forgets it, as it may be too old.
  * @param restoredFrom the backup that it was filled from
- * @param beside the first cells that were running when it was filled. It is a copy of them, as for
- *     a trial, and has taken no place of theirs.
+ * @param beside holds its place in what 0.6.0 stored, and decides nothing
  * @param forks each time that its group was forced, and so may have lost its log's end
  * @param succeeds the clusters whose place it took when it was filled from their archive. Their
  *     running nodes and workers pass to it.
@@ -46,53 +44,28 @@ public record Provenance(
   /**
    * Tells one backup from every other, those of the same cluster too.
    *
-   * @param ancestor the first of the clusters through whose backups its rows have come. It is 0 in
-   *     a copy that was made beside its running source, which no client may follow.
-   * @param replaces the clusters whose clients may follow the restored one, the latest first. It is
-   *     empty below feature level 2, and any client of the ancestor's descent then may.
+   * @param ancestor the service in which the restored first cell took a place, or 0 in a copy and
+   *     in a later cell
+   * @param replaces empty if it inherited that service's identity. Otherwise it has one of its own
+   *     until a cell of that service, or of these clusters, joins it.
    */
   public record BackupId(
       long cluster, long position, long takenAtMs, long ancestor, List<Long> replaces) {
-    /** Every announcement of a leader repeats them. */
-    private static final int MAX_REPLACED = 32;
-
     public BackupId {
       replaces = Objects.requireNonNullElse(replaces, List.of()); // Formats 1 to 4.
     }
 
     public BackupId(long cluster, long position, long takenAtMs) {
-      this(cluster, position, takenAtMs, cluster);
+      this(cluster, position, takenAtMs, 0, List.of());
     }
 
-    public BackupId(long cluster, long position, long takenAtMs, long ancestor) {
-      this(cluster, position, takenAtMs, ancestor, List.of());
-    }
-
-    public BackupId withoutAncestor() {
-      return new BackupId(cluster, position, takenAtMs, 0);
-    }
-
-    public BackupId replacing(Stream<Long> clusters) {
-      List<Long> latest = clusters.filter(it -> it != 0).distinct().limit(MAX_REPLACED).toList();
-      return new BackupId(cluster, position, takenAtMs, ancestor, latest);
+    private BackupId alone() {
+      return new BackupId(cluster, position, takenAtMs);
     }
   }
 
   public boolean isRestoredFrom(BackupId backup) {
-    return restoredFrom != null && restoredFrom.withoutAncestor().equals(backup.withoutAncestor());
-  }
-
-  /**
-   * The {@link Lineage#copy} of a first cell with this provenance. A copy that has taken its
-   * source's place after all is that service again.
-   *
-   * @param fresh a number that no other copy has
-   */
-  public long copyIn(Lineage lineage, long fresh) {
-    if (restoredFrom == null || restoredFrom.ancestor() != 0 || beside.isEmpty()) {
-      return lineage.copy();
-    }
-    return lineage.replaced().containsAll(beside) ? 0 : fresh;
+    return restoredFrom != null && restoredFrom.alone().equals(backup.alone());
   }
 
   /** As in {@link BackupId}. */
@@ -118,11 +91,7 @@ public record Provenance(
 
   /** What a restore puts into the image that it sends. */
   public static Provenance ofRestore(BackupId backup) {
-    return ofRestore(backup, List.of());
-  }
-
-  public static Provenance ofRestore(BackupId backup, List<Long> beside) {
-    return new Provenance(0, 0, backup, beside, List.of(), List.of(), List.of(), false);
+    return new Provenance(0, 0, backup, List.of(), List.of(), List.of(), List.of(), false);
   }
 
   public Provenance succeeding(List<Long> clusters) {

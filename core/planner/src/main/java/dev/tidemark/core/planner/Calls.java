@@ -495,7 +495,6 @@ final class Calls {
       case Call.Reserve c -> registrar.reserve(c);
       case Call.ForgetCell c -> registrar.forget(c);
       case Call.WhoIsReplaced c -> registrar.absence(c.call());
-      case Call.ConfirmAbsence c -> registrar.confirm(c.absence());
       case Call.LookUp c -> registrar.lookUp(c.collection());
       case Call.Bind c -> registrar.bind(c);
     };

@@ -861,9 +861,9 @@ public sealed interface Call<R> {
    */
   record Join(CellReport report, long base, Coordinators first) implements OnCells {}
 
-  /** To the first cell: takes a cell's place from it, if that is known to be stopped or fenced. */
+  /** To the first cell: takes a cell's place from it. */
   sealed interface Replacing extends OnCells {
-    /** Whether the operator vouches for that. */
+    /** Whether the caller has evicted that cell, or vouches that it is stopped for good. */
     boolean assumeStopped();
   }
 
@@ -873,13 +873,15 @@ public sealed interface Call<R> {
    *
    * @param live who its coordinators are until then
    * @param source the cell that the backup was taken of
+   * @param service the identity that that cell had, or 0 if it is not known
    */
   record Reserve(
       Cells.Member live,
       Cells.Member source,
       CellId restored,
       List<String> names,
-      boolean assumeStopped)
+      boolean assumeStopped,
+      long service)
       implements Replacing {}
 
   /**
@@ -897,15 +899,18 @@ public sealed interface Call<R> {
     }
   }
 
-  /**
-   * The groups that may still act as a cell, in one stretch of that cell's silence.
-   *
-   * @param lastHeardMs by the clock of the planner of {@code term}
-   */
-  record Absence(String cell, List<Coordinators> groups, long term, long lastHeardMs) {}
-
-  /** Each of its groups has since been found stopped, or has been fenced. */
-  record ConfirmAbsence(Absence absence) implements OnCells {}
+  /** The groups that may still act as a cell. */
+  record Absence(String cell, List<Coordinators> groups) {
+    /** Whether evicting those, who have had that cell's store, leaves none. */
+    public boolean isAmong(List<Long> evicted) {
+      return groups.stream()
+          .allMatch(
+              each ->
+                  each.equals(Coordinators.UNKNOWN)
+                      ? !evicted.isEmpty()
+                      : evicted.contains(each.group()));
+    }
+  }
 
   /** A call to the first cell that answers with a name's home. */
   sealed interface OnName extends Call<Home> {

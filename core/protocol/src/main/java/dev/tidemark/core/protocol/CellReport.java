@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param names all its collections, if the first cell has asked for them
  * @param tokenRevision that of its latest write token
  * @param unused comes with {@code names}
+ * @param service the {@link Cells#service} of its list. A cell of 0.6.0 sends 0.
  */
 public record CellReport(
     Cells.Member cell,
@@ -29,19 +30,13 @@ public record CellReport(
     @Nullable List<String> names,
     long tokenRevision,
     long lastCollectionId,
-    List<UnusedName> unused) {
+    List<UnusedName> unused,
+    long service) {
 
   public static final long PERIOD_MS = 1_000;
 
-  /**
-   * The first cell that a cell has last been in touch with.
-   *
-   * @param beside as in its {@link Lineage}
-   * @param isLeftRunning whether it still answers, though the report is for another. Only a report
-   *     with names says so.
-   * @param copy as in its {@link Lineage}
-   */
-  public record Following(long group, List<Long> beside, boolean isLeftRunning, long copy) {}
+  /** The first cell that a cell has last been in touch with, or 0. */
+  public record Following(long group) {}
 
   /**
    * A name that no collection has, with the fences and receipts that must go wherever it goes.
@@ -72,24 +67,7 @@ public record CellReport(
         names,
         tokenRevision,
         lastCollectionId,
-        unused);
-  }
-
-  /** With the news that the first cell which it follows is not the one asked, and runs. */
-  public CellReport leavingItsFirstRunning() {
-    var left = new Following(following.group(), following.beside(), true, following.copy());
-    return new CellReport(
-        cell,
-        revision,
-        left,
-        known,
-        forgotten,
-        budgetBytes,
-        usedBytes,
-        floor,
-        names,
-        tokenRevision,
-        lastCollectionId,
-        unused);
+        unused,
+        service);
   }
 }

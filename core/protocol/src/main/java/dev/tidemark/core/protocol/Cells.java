@@ -4,10 +4,9 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cells of a service, as one of them knows them. Only the first cell changes the list. Every
@@ -78,10 +77,28 @@ public record Cells(
     return new Cells(self, revision, all, forgotten, clashes, homesFrom, lineage.replacing(groups));
   }
 
-  /** With this as its {@link Lineage#copy}. */
-  public Cells asCopy(long mark) {
-    var marked = new Lineage(lineage.replaced(), lineage.beside(), lineage.newcomers(), mark);
-    return new Cells(self, revision, all, forgotten, clashes, homesFrom, marked);
+  /** As a list of that service. */
+  public Cells of(long service) {
+    return new Cells(self, revision, all, forgotten, clashes, homesFrom, lineage.of(service));
+  }
+
+  /** The identity of the service that gave out this list, or 0 in a cell that has yet to join. */
+  public long service() {
+    return lineage.service() != 0 ? lineage.service() : firstCoordinators().group();
+  }
+
+  /**
+   * The identity of a cluster's service. A first cell that no other has joined has no list, and
+   * goes by what a restore has recorded, or else by its own group.
+   *
+   * @param ancestor with {@code replaces}, as in {@link ToPeer.Leading}
+   */
+  public static long serviceOf(
+      @Nullable Cells cells, long ancestor, List<Long> replaces, long group) {
+    if (cells != null && (cells.lineage.service() != 0 || !cells.self.isFirst())) {
+      return cells.service();
+    }
+    return ancestor != 0 && replaces.isEmpty() ? ancestor : group;
   }
 
   public boolean hasReplaced(long group) {
@@ -93,19 +110,9 @@ public record Cells(
     return all.stream().filter(cell -> !cell.id().isFirst() && !cell.isUnmet()).toList();
   }
 
-  /**
-   * Whether the word of these cells shows that no restore has taken the first cell's place. A
-   * restore tells all but the newcomers, and always some cell.
-   *
-   * @param groups of those that have given their word, by their cells' names
-   */
-  public boolean isVouchedFor(Set<Map.Entry<String, Long>> groups) {
-    List<Member> vouching =
-        all.stream()
-            .filter(cell -> groups.stream().anyMatch(it -> cell.is(it.getKey(), it.getValue())))
-            .toList();
-    return vouching.stream().anyMatch(cell -> !lineage.newcomers().contains(cell.name()))
-        || (!vouching.isEmpty() && vouching.containsAll(met()));
+  /** Whether that group is one of this list's cells, whose word opens its first cell. */
+  public boolean lists(String cell, long group) {
+    return all.stream().anyMatch(member -> member.is(cell, group));
   }
 
   /** Whether that cell was written off, and has not been restored since. */

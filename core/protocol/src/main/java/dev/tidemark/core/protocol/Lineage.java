@@ -4,20 +4,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What keeps a first cell that has been restored elsewhere from being opened again. It waits for
- * another cell's word after it has been down, so a restore tells every cell whose word it would
- * take.
+ * Which service a list of cells is of, and which first cells that service has had.
  *
  * @param replaced the groups that were the first cell until a restore. No cell that has one on
  *     record vouches for it again.
- * @param beside the first cells that this list's is a copy of, which admit no cell that has it
- * @param newcomers the cells that some other has yet to hear of. A restore might not find them, so
- *     their word alone does not open the first cell.
- * @param copy tells a service that began as a copy beside its running source from that source,
- *     whose cells have the same origins. So it does one that has restored a cell of another. It is
- *     0 in any other service, and below feature level 2.
+ * @param beside holds its place in what 0.6.0 stored, and decides nothing
+ * @param newcomers likewise
+ * @param service the service's identity, or 0 in a list that 0.6.0 gave out
  */
-public record Lineage(List<Long> replaced, List<Long> beside, List<String> newcomers, long copy) {
+public record Lineage(
+    List<Long> replaced, List<Long> beside, List<String> newcomers, long service) {
   public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), 0);
 
   public Lineage replacing(List<Long> groups) {
@@ -25,6 +21,10 @@ public record Lineage(List<Long> replaced, List<Long> beside, List<String> newco
         Stream.concat(replaced.stream(), groups.stream()).distinct().toList(),
         beside,
         newcomers,
-        copy);
+        service);
+  }
+
+  public Lineage of(long identity) {
+    return new Lineage(replaced, List.of(), List.of(), identity);
   }
 }

@@ -14,8 +14,7 @@ public sealed interface ToPeer {
    * that it has heard of. It goes to every peer on connection and on election, and is repeated.
    *
    * @param now what calls that come without a token will bear
-   * @param ancestor the cluster that this one was first restored from, or 0
-   * @param replaces those of its descent whose place it took, if it knows them
+   * @param ancestor with {@code replaces}, which service a restore has made this cluster part of
    */
   record Leading(long term, WriteToken now, long epochMs, long ancestor, List<Long> replaces)
       implements ToPeer {

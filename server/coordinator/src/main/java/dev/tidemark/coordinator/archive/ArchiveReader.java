@@ -9,9 +9,7 @@ import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -62,18 +60,6 @@ public final class ArchiveReader {
 
   private static List<Long> clustersIn(ArchiveIndex index) {
     return index.snapshots().stream().map(each -> each.generation().cluster()).distinct().toList();
-  }
-
-  /** The last file that each cluster has added to its log, or its last snapshot if none follows. */
-  public Map<Long, String> lastFiles() throws IOException {
-    ArchiveIndex index = ArchiveIndex.read(store);
-    var last = new HashMap<Long, String>();
-    for (long cluster : clustersIn(index)) {
-      ArchivedSnapshot newest = index.only(it -> it.cluster() == cluster).snapshots().getLast();
-      List<LogPart> log = LogPart.beyond(store, newest.generation(), newest.position());
-      last.put(cluster, log.isEmpty() ? newest.key() : log.getLast().key());
-    }
-    return last;
   }
 
   /** The base to which the numbers last jumped, or 0. Each jump is followed by a snapshot. */

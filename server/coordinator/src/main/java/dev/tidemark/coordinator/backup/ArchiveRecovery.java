@@ -7,7 +7,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.FileUse;
-import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.ServiceIdentity;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.planner.memory.RestoreRoom;
@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,8 +35,9 @@ import java.util.stream.Collectors;
 
 /**
  * Fills new coordinators from the archive, in the place of the cluster that wrote it. No object is
- * copied. Everything is checked first. Then the old cluster is evicted, the store passes to the new
- * one, and the catalog is committed. After a failure it can be run again.
+ * copied. Everything is checked first. Then the old cluster is evicted, and only once its lease has
+ * run out is the archive read for good. The store passes to the new cluster, and the catalog is
+ * committed. After a failure it can be run again.
  */
 public final class ArchiveRecovery {
   private static final int FILES_PER_PAGE = 10_000;
@@ -44,24 +46,32 @@ public final class ArchiveRecovery {
   /** What was restored, and what else the operator should know, as sentences. */
   public record Result(Manifest manifest, List<String> notes) {}
 
-  /**
-   * The operator's word for what cannot be found out.
-   *
-   * @param stopped that old coordinators which are silent take no calls
-   * @param complete that this is the store in use, and that its archive has its last files
-   */
-  public record Assumed(boolean stopped, boolean complete) {}
+  /** A state that can be restored, and the clusters that it replaces. */
+  private record Plan(
+      ArchivedState state, Manifest manifest, long base, Set<Long> old, List<String> notes) {}
 
   private final LiveCatalog catalog;
   private final ObjectStore store;
-  private final Assumed assumed;
+  private final Evictor evictor;
+  private final boolean assumeComplete;
   private final LongSupplier unixTimeMs;
 
+  /**
+   * Changes nothing yet.
+   *
+   * @param assumeComplete the operator's word that this is the store in use, and that its archive
+   *     has its last files
+   */
   public ArchiveRecovery(
-      LiveCatalog catalog, ObjectStore store, Assumed assumed, LongSupplier unixTimeMs) {
+      LiveCatalog catalog,
+      ObjectStore store,
+      Evictor evictor,
+      boolean assumeComplete,
+      LongSupplier unixTimeMs) {
     this.catalog = catalog;
     this.store = store;
-    this.assumed = assumed;
+    this.evictor = evictor;
+    this.assumeComplete = assumeComplete;
     this.unixTimeMs = unixTimeMs;
   }
 
@@ -69,54 +79,97 @@ public final class ArchiveRecovery {
     CatalogImage live = catalog.image();
     Coordinators own = catalog.coordinators();
     boolean isInUse = isStoreInUse(new StoreId(own.group(), live.provenance().store()));
-    var reader = new ArchiveReader(store.archive(), catalog.archiveEnds());
-    var succession = Succession.begin(catalog, own.group(), store, assumed.stopped());
-    ArchivedState state = reader.read(wanted);
-    if (!(isInUse && state.isConfirmed()) && !assumed.complete()) {
-      throw unconfirmed(state, isInUse);
+    ArchivedState early = read(wanted);
+    if (!(isInUse && early.isConfirmed()) && !assumeComplete) {
+      throw unconfirmed(early, isInUse);
     }
-    var notes = new ArrayList<>(state.notes());
-    CatalogImage image = withFilesInStore(state.image(), wanted.upToDamage(), notes);
-    long base =
-        baseAbove(live, image, Math.max(Restore.base(state.timeMs()), reader.highestBase()));
-
+    Plan trial = plan(early, wanted, live, own);
     // Nodes that have outlived their coordinators confirm the archive, but have not joined.
+    CatalogImage sample = trial.manifest().catalog();
     Optional<String> lack =
-        RestoreRoom.obstacle(live, state.isConfirmed() ? image.nodes() : List.of(), image);
+        RestoreRoom.obstacle(live, early.isConfirmed() ? sample.nodes() : List.of(), sample);
     if (lack.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, lack.get());
     }
+    evictor.requireLeases(store, trial.old());
+    catalog.check(placed(trial, live, own), trial.base(), sourceOf(trial));
 
+    evictor.evict(store, trial.old());
+
+    // Until now the old cluster could add to the archive, and delete files.
+    live = catalog.image();
+    Plan plan = plan(read(wanted), wanted, live, own);
+    if (!trial.old().containsAll(plan.old())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "another cluster has begun to use the store since this restore began");
+    }
+    CatalogImage placed = placed(plan, live, own);
+    // Without its mark, a cluster can neither delete a file nor begin a generation.
+    store.tenancy().addAddresses(own.group(), own.addresses());
+    store.inherit(new StoreId(own.group(), placed.provenance().store()), plan.old());
+    // A backup's restore leaves its note and then looks for marks, so one sees the other.
+    var _ = new RestoreNotes(store.tenancy(), own.group()).endHere(evictor.assumeStopped());
+    var _ = withFilesInStore(placed, false, new ArrayList<>());
+    catalog.restore(
+        placed, Math.max(plan.base(), Restore.base(unixTimeMs.getAsLong())), sourceOf(plan));
+    return new Result(plan.manifest(), plan.notes());
+  }
+
+  private ArchivedState read(ArchiveReader.Wanted wanted) throws IOException {
+    return new ArchiveReader(store.archive(), catalog.archiveEnds()).read(wanted);
+  }
+
+  private Plan plan(
+      ArchivedState state, ArchiveReader.Wanted wanted, CatalogImage live, Coordinators own)
+      throws IOException {
+    var notes = new ArrayList<>(state.notes());
+    CatalogImage image = withFilesInStore(state.image(), wanted.upToDamage(), notes);
+    long used = new ArchiveReader(store.archive()).highestBase();
+    long base = baseAbove(live, image, Math.max(Restore.base(state.timeMs()), used));
+    new RestoreNotes(store.tenancy(), own.group()).requireBelow(base, live);
     var manifest =
         new Manifest(
             image, state.timeMs(), state.cluster(), store.tenancy().addresses(state.cluster()));
-    List<Long> marked = store.tenancy().marked();
-    Set<Long> old = replaced(state.cluster(), marked, own);
-    succession.requireStopped(old);
-    var place =
-        new FirstCellsPlace(catalog, own.group(), base, manifest, List.of(), assumed.stopped());
-    place.require(live);
+    return new Plan(
+        state, manifest, base, replaced(state.cluster(), store.tenancy().marked(), own), notes);
+  }
 
-    if (!CellDirectory.idOf(live).isFirst()) {
-      // The first cell may refuse, and the old coordinators must then still be usable.
-      catalog.restore(
-          image.with(Provenance.ofRestore(manifest.id())),
-          base,
-          new LiveCatalog.Source(manifest.coordinators(), assumed.stopped(), true));
+  private CatalogImage placed(Plan plan, CatalogImage live, Coordinators own) throws IOException {
+    CatalogImage image = plan.manifest().catalog();
+    List<Long> old = withUnmarked(plan.old(), own);
+    boolean isLatest =
+        new RestoreNotes(store.tenancy(), own.group()).endHere(evictor.assumeStopped());
+    CatalogImage placed =
+        ServiceIdentity.replacement(
+            image,
+            plan.manifest().id(),
+            live,
+            own.group(),
+            old,
+            isLatest
+                ? OptionalLong.of(ServiceIdentity.of(image, plan.state().cluster()))
+                : OptionalLong.empty());
+    return placed.with(placed.provenance().inStore(image.provenance().store()).succeeding(old));
+  }
+
+  /** An earlier attempt may have taken the mark of the cluster that the nodes are in. */
+  private List<Long> withUnmarked(Set<Long> replaced, Coordinators own) throws IOException {
+    var old = new TreeSet<>(new ArchiveReader(store.archive()).clusters());
+    old.removeAll(store.tenancy().marked());
+    old.addAll(replaced);
+    old.remove(own.group());
+    return List.copyOf(old);
+  }
+
+  private LiveCatalog.Source sourceOf(Plan plan) throws IOException {
+    var evicted = new ArrayList<>(plan.old());
+    for (long cluster : new ArchiveReader(store.archive()).clusters()) {
+      if (!store.tenancy().marked().contains(cluster) && store.tenancy().isEvicted(cluster)) {
+        evicted.add(cluster);
+      }
     }
-    takeStore(own, old, succession, image.provenance().store());
-    // A cluster that was only assumed to be stopped could delete files until now.
-    var _ = withFilesInStore(image, false, notes);
-    // An earlier attempt may have taken the mark of the cluster that the nodes are in.
-    reader.clusters().stream().filter(each -> !marked.contains(each)).forEach(old::add);
-    CatalogImage placed = place.take(catalog.image(), old);
-    Provenance provenance =
-        placed.provenance().inStore(image.provenance().store()).succeeding(List.copyOf(old));
-    catalog.restore(
-        placed.with(provenance),
-        Math.max(base, Restore.base(unixTimeMs.getAsLong())),
-        new LiveCatalog.Source(manifest.coordinators(), assumed.stopped()));
-    return new Result(manifest, notes);
+    return new LiveCatalog.Source(plan.manifest().coordinators(), evictor.assumeStopped(), evicted);
   }
 
   /**
@@ -242,13 +295,5 @@ public final class ArchiveRecovery {
       }
     }
     return lost;
-  }
-
-  /** Without its mark, a cluster can neither delete a file nor begin a generation. */
-  private void takeStore(Coordinators own, Set<Long> old, Succession succession, long archivedMark)
-      throws IOException {
-    succession.evictInPlace(old);
-    store.tenancy().addAddresses(own.group(), own.addresses());
-    store.inherit(new StoreId(own.group(), archivedMark), old);
   }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Sha256;
@@ -14,7 +12,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +31,6 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
   static final String MANIFESTS = "manifests/";
   static final String OBJECTS = "objects/";
   static final String SPARES = "spares/";
-  private static final String RESTORES = "restores/";
 
   /** Opens a directory, or an {@code s3://} location with a store's options. */
   public static BackupLocation open(String location) {
@@ -127,31 +123,6 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
       transfer.completeFrom(volume.sourceOf(key(object), object));
     } catch (LostObjectException _) {
       transfer.completeFrom(volume.sourceOf(spareKey(object), object));
-    }
-  }
-
-  /** The files that note a restore of this backup, or of one that it has replaced. */
-  List<String> restores() throws IOException {
-    return List.copyOf(volume.list(RESTORES).keySet());
-  }
-
-  /** Where the coordinators were that a note of {@link #restores} is about. */
-  List<String> addressesIn(String note) throws IOException {
-    return new String(read(note), UTF_8).lines().toList();
-  }
-
-  void addRestore(String note, List<String> addresses) throws IOException {
-    try {
-      volume.put(RESTORES + note, file -> Files.writeString(file, String.join("\n", addresses)));
-    } catch (AccessDeniedException _) {
-      // A backup that is read-only takes no note, and is restored all the same.
-    } catch (IOException e) {
-      if (!volume.isFull()) { // So is one whose disk a failed update has filled (BackupTest).
-        throw new IOException(
-            "the backup takes no note of this restore: %s. Mend that, or make the backup read-only"
-                .formatted(e.getMessage()),
-            e);
-      }
     }
   }
 

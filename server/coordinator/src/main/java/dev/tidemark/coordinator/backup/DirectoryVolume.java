@@ -77,11 +77,6 @@ record DirectoryVolume(Path root) implements Volume {
   }
 
   @Override
-  public boolean isFull() throws IOException {
-    return Files.getFileStore(root).getUsableSpace() < NEARLY_NO_BYTES;
-  }
-
-  @Override
   public boolean replaces() {
     return true;
   }

@@ -1,13 +1,12 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.wire.ArchiveEnd;
 import java.util.List;
-import java.util.Optional;
 
 /** The catalog of a running cluster, as backup and restore need it. */
 public interface LiveCatalog {
@@ -18,11 +17,13 @@ public interface LiveCatalog {
    * The cluster that a backup was taken of.
    *
    * @param assumeStopped whether the operator vouches that whatever is replaced takes no calls
-   * @param onlyReserves whether to stop once the first cell has given this cluster that one's place
+   * @param onlyChecks whether to stop before anything is changed
+   * @param evicted the groups that are evicted before the restore is made
    */
-  record Source(Coordinators coordinators, boolean assumeStopped, boolean onlyReserves) {
-    public Source(Coordinators coordinators, boolean assumeStopped) {
-      this(coordinators, assumeStopped, false);
+  record Source(
+      Coordinators coordinators, boolean assumeStopped, boolean onlyChecks, List<Long> evicted) {
+    public Source(Coordinators coordinators, boolean assumeStopped, List<Long> evicted) {
+      this(coordinators, assumeStopped, false, evicted);
     }
   }
 
@@ -32,19 +33,6 @@ public interface LiveCatalog {
   /** Keeps files from being deleted, for a while or until the next leader. */
   void hold(Call.HoldFiles files);
 
-  /** Whether another cluster is known to be stopped. */
-  boolean isStopped(Coordinators other);
-
-  /** Whether another cluster is seen to run. A silent one neither answers nor is stopped. */
-  boolean answers(Coordinators other);
-
-  /**
-   * Has another cluster put in its log that these groups are the first cell no more.
-   *
-   * @return its list of cells, or nothing if it is not known to have done so
-   */
-  Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells);
-
   /** Whether its nodes and workers find notes of that group in their store. */
   boolean findsNotesOf(long group);
 
@@ -53,4 +41,14 @@ public interface LiveCatalog {
 
   /** Makes the backup the catalog, as {@link Restore#into} describes, or throws. */
   void restore(CatalogImage backup, long base, Source source);
+
+  /** Throws if the first cell would refuse that restore into a later cell. It changes nothing. */
+  default void check(CatalogImage backup, long base, Source source) {
+    if (!CellDirectory.idOf(backup).isFirst()) {
+      restore(
+          backup,
+          base,
+          new Source(source.coordinators(), source.assumeStopped(), true, source.evicted()));
+    }
+  }
 }

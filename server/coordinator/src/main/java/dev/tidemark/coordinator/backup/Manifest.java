@@ -70,10 +70,7 @@ public record Manifest(
   }
 
   Provenance.BackupId id() {
-    long own = coordinators().group();
-    long ancestor = catalog.provenance().ancestor();
-    return new Provenance.BackupId(
-        own, catalog.position(), takenAtMs, ancestor == 0 ? own : ancestor);
+    return new Provenance.BackupId(coordinators().group(), catalog.position(), takenAtMs);
   }
 
   private boolean sharesACollectionWith(CatalogImage live) {

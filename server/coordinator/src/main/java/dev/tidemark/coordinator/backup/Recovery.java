@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.ServiceIdentity;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.planner.memory.RestoreRoom;
 import dev.tidemark.core.protocol.Coordinators;
@@ -12,90 +13,191 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.TemporaryFile;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Restores a backup into a new, running cluster: objects, then catalog. */
+/**
+ * Restores a backup into a new, running cluster: objects, then catalog. After a failure it can be
+ * run again, and goes on from where it was.
+ */
 public final class Recovery {
+  private final LiveCatalog catalog;
   private final ObjectStore store;
   private final BackupLocation backup;
+  private final LongSupplier unixTimeMs;
   private final LongConsumer progress;
 
-  private Recovery(ObjectStore store, BackupLocation backup, LongConsumer progress) {
+  /** {@code progress} is told, from many threads, the size of each object that is copied. */
+  public Recovery(
+      LiveCatalog catalog,
+      ObjectStore store,
+      BackupLocation backup,
+      LongSupplier unixTimeMs,
+      LongConsumer progress) {
+    this.catalog = catalog;
     this.store = store;
     this.backup = backup;
+    this.unixTimeMs = unixTimeMs;
     this.progress = progress;
   }
 
+  /** Makes a copy, which takes nothing from the backup's cluster and none of its clients. */
+  public Manifest copy() throws IOException {
+    Manifest manifest = backup.manifest();
+    long own = catalog.coordinators().group();
+    CatalogImage live = requireFit(manifest, own);
+    if (Succession.isShared(store, manifest, own)) {
+      throw conflict(
+          "another cluster has used this store, and a copy needs one of its own. To take the place of the backup's cluster, add --replace");
+    }
+    var source = new LiveCatalog.Source(manifest.coordinators(), false, List.of());
+    catalog.check(
+        ServiceIdentity.copy(manifest.catalog(), manifest.id(), live, own), base(), source);
+    new RestoreNotes(store.tenancy(), own).add(manifest.coordinators().group(), base());
+    forEachFile(manifest, this::put);
+    catalog.restore(
+        ServiceIdentity.copy(manifest.catalog(), manifest.id(), catalog.image(), own),
+        base(),
+        source);
+    return manifest;
+  }
+
   /**
-   * Restores the backup in {@code from}. After a failure it can be run again, and goes on from
-   * where it was.
+   * Puts the backup in the place of its cluster, or of that one's heir. Whatever can be checked is
+   * checked before that cluster is evicted.
    *
-   * @param assumeStopped whether the operator vouches that whatever it replaces takes no calls
-   * @param progress is told, from many threads, the size of each object that is copied
+   * @param oldStore where that cluster has its files. It may be null if that is the new cluster's
+   *     store, or if the operator vouches that the old cluster is stopped.
    */
-  public static Manifest restore(
-      LiveCatalog catalog,
-      ObjectStore store,
-      BackupLocation from,
-      boolean assumeStopped,
-      LongSupplier unixTimeMs,
-      LongConsumer progress)
+  public Replaced replace(@Nullable ObjectStore oldStore, Evictor evictor) throws IOException {
+    Manifest manifest = backup.manifest();
+    long own = catalog.coordinators().group();
+    CatalogImage live = requireFit(manifest, own);
+    ObjectStore old = chooseOld(oldStore, manifest, own, evictor.assumeStopped());
+    Succession succession = Succession.ASSUMED;
+    if (old != null) {
+      succession = Succession.in(old, manifest, own, base(), evictor.assumeStopped());
+      new RestoreNotes(old.tenancy(), own).requireBelow(base(), live);
+      evictor.requireLeases(old, succession.tenants());
+    }
+    var source =
+        new LiveCatalog.Source(
+            manifest.coordinators(), evictor.assumeStopped(), succession.tenants());
+    catalog.check(placed(manifest, live, own, succession), base(), source);
+
+    // The old cluster may be all that is left if the backup is damaged. In its own store it
+    // deletes files that it does not know, so those are copied only once it is evicted.
+    boolean isInPlace = store.equals(old);
+    if (isInPlace) {
+      forEachFile(manifest, this::has);
+    } else {
+      new RestoreNotes(store.tenancy(), own).add(manifest.coordinators().group(), base());
+      forEachFile(manifest, this::put);
+    }
+    if (old != null) {
+      succession = evict(old, manifest, own, succession, evictor);
+    }
+    if (isInPlace) {
+      store.removeOthers(own);
+      forEachFile(manifest, this::put);
+    }
+    CatalogImage placed = placed(manifest, catalog.image(), own, succession);
+    catalog.restore(placed, base(), source);
+    return new Replaced(manifest, !placed.provenance().replaces().isEmpty());
+  }
+
+  /**
+   * What a replacement has restored.
+   *
+   * @param hasNewIdentity whether the old cluster's clients are strangers to it
+   */
+  public record Replaced(Manifest manifest, boolean hasNewIdentity) {}
+
+  private @Nullable ObjectStore chooseOld(
+      @Nullable ObjectStore given, Manifest manifest, long own, boolean assumeStopped)
       throws IOException {
-    Manifest manifest = from.manifest();
+    if (given != null && !given.tenancy().marked().contains(own)) {
+      if (Succession.isShared(store, manifest, own)) {
+        throw conflict(
+            "another cluster has used the new cluster's store. Give the new cluster the old store, or an empty one");
+      }
+      return given;
+    }
+    if (given != null || Succession.isShared(store, manifest, own)) {
+      return store;
+    }
+    if (!assumeStopped) {
+      throw conflict(
+          "the old cluster could go on acknowledging writes that nobody sees. Give its store as --old-store, so that it is evicted. If that store is gone, stop the cluster for good and add --assume-stopped");
+    }
+    return null;
+  }
+
+  /** It looks again after the wait, since another restore may have begun meanwhile. */
+  private Succession evict(
+      ObjectStore old, Manifest manifest, long own, Succession planned, Evictor evictor)
+      throws IOException {
+    evictor.evict(old, planned.tenants());
+    new RestoreNotes(old.tenancy(), own).add(manifest.coordinators().group(), base());
+    Succession found = Succession.in(old, manifest, own, base(), evictor.assumeStopped());
+    if (!planned.tenants().containsAll(found.tenants())) {
+      throw conflict("another cluster has begun to use the old store since this restore began");
+    }
+    return new Succession(planned.tenants(), found.service());
+  }
+
+  private static CatalogImage placed(
+      Manifest manifest, CatalogImage live, long own, Succession succession) {
+    List<Long> old =
+        Stream.concat(Stream.of(manifest.coordinators().group()), succession.tenants().stream())
+            .filter(group -> group != own && group != Coordinators.UNKNOWN.group())
+            .toList();
+    return ServiceIdentity.replacement(
+        manifest.catalog(), manifest.id(), live, own, old, succession.service());
+  }
+
+  /** Returns the new cluster's catalog, if the backup can be restored into that cluster. */
+  private CatalogImage requireFit(Manifest manifest, long own) throws IOException {
     if (manifest.only() != null) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT,
+      throw conflict(
           "this is the backup of one collection. Restore it with --collection " + manifest.only());
     }
     if (unixTimeMs.getAsLong() < manifest.takenAtMs()) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT, "this machine's clock is behind the time of the backup");
+      throw conflict("this machine's clock is behind the time of the backup");
     }
     CatalogImage live = catalog.image();
     Optional<String> obstacle =
-        Restore.obstacle(live, manifest.catalog(), Restore.base(unixTimeMs.getAsLong()))
+        Restore.obstacle(live, manifest.catalog(), base())
             .or(() -> RestoreRoom.obstacle(live, manifest.catalog()));
     if (obstacle.isPresent()) {
-      throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
+      throw conflict(obstacle.get());
     }
-    Coordinators own = catalog.coordinators();
-    long cluster = own.group();
-    requireOwn(catalog, store, new StoreId(cluster, live.provenance().store()));
-    var earlier = new EarlierRestores(from, store.tenancy(), own, manifest.coordinators().group());
-    long base = Restore.base(unixTimeMs.getAsLong());
-    earlier.requireBelow(base, live);
-    var succession = Succession.begin(catalog, cluster, store, assumeStopped);
-    var place =
-        new FirstCellsPlace(catalog, cluster, base, manifest, earlier.heirs(), assumeStopped);
-    place.require(live);
-    Set<Long> tenants = succession.tenants(manifest);
-    Collection<List<StoredObject>> files =
-        manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
-    var recovery = new Recovery(store, from, progress);
-    if (!tenants.isEmpty()) {
-      // The old cluster may be all that is left if the backup is damaged.
-      from.requireUndamaged(Transfers.run(files, recovery::has));
-    }
-    earlier.noteInBackup(base); // Its volume may be full, so this comes before anything is taken.
-    succession.evict(tenants);
-    earlier.noteInStore(base);
-    from.requireUndamaged(Transfers.run(files, recovery::put));
-    CatalogImage placed = place.take(catalog.image(), tenants);
-    catalog.restore(
-        placed,
-        Math.max(base, Restore.base(unixTimeMs.getAsLong())),
-        new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
-    // Copying took time, and the leader has a clock too.
-    earlier.noteOutcome(catalog.image().floor());
-    return manifest;
+    requireOwn(catalog, store, new StoreId(own, live.provenance().store()));
+    new RestoreNotes(store.tenancy(), own).requireBelow(base(), live);
+    return live;
+  }
+
+  private long base() {
+    return Restore.base(unixTimeMs.getAsLong());
+  }
+
+  private void forEachFile(Manifest manifest, Transfers.Transfer<List<StoredObject>> transfer)
+      throws IOException {
+    backup.requireUndamaged(
+        Transfers.run(
+            manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values(),
+            transfer));
+  }
+
+  private static TidemarkException conflict(String message) {
+    return new TidemarkException(ErrorCode.CONFLICT, message);
   }
 
   /** The catalog would otherwise name files that its nodes cannot find, and take no second try. */

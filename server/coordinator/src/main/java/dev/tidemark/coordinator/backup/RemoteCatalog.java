@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.coordinator.cells.Predecessors;
-import dev.tidemark.coordinator.cells.Vouching;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
@@ -12,7 +10,6 @@ import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.DropAfterBackup;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -122,30 +119,6 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   @Override
-  public boolean isStopped(Coordinators other) {
-    return Predecessors.areStopped(wire, other);
-  }
-
-  @Override
-  public boolean answers(Coordinators other) {
-    return Predecessors.anyAnswers(wire, other);
-  }
-
-  @Override
-  public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
-    if (cell.addresses().isEmpty() || isStopped(cell)) {
-      return Optional.empty();
-    }
-    var other = new RemoteCatalog(wire, cell.addresses());
-    var notice = new Vouching.Notice(cell.group(), oldFirstCells);
-    try {
-      return Optional.of(patiently(() -> ask(other.leader(), Vouching.TELL, notice)));
-    } catch (TidemarkException _) {
-      return Optional.empty();
-    }
-  }
-
-  @Override
   public boolean findsNotesOf(long group) {
     return patiently(() -> ask(leader(), FIND_NOTES, group));
   }
@@ -194,7 +167,8 @@ public final class RemoteCatalog implements LiveCatalog {
     }
     try {
       return Optional.of(new RemoteCatalog(wire, cluster.addresses()))
-          .filter(other -> answers(cluster) && other.coordinators().group() == cluster.group());
+          .filter(
+              other -> !other.poll().isEmpty() && other.coordinators().group() == cluster.group());
     } catch (TidemarkException _) {
       return Optional.empty();
     }

@@ -1,146 +1,108 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.archive.ArchiveReader;
-import dev.tidemark.coordinator.cells.Eviction;
-import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.ServiceIdentity;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
-import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * How a restore takes a store from other clusters. It takes none from one that may be running.
+ * Whose place a backup takes, by what the old store shows.
  *
- * @param archived where each cluster's archive ended when the restore began
+ * @param tenants the clusters that have had the store, and are to be evicted
+ * @param service the identity that is inherited, if the service ends with them
  */
-record Succession(
-    LiveCatalog catalog,
-    long cluster,
-    ObjectStore store,
-    boolean assumeStopped,
-    Map<Long, String> archived) {
-
-  static Succession begin(
-      LiveCatalog catalog, long cluster, ObjectStore store, boolean assumeStopped)
-      throws IOException {
-    Map<Long, String> archived = new ArchiveReader(store.archive()).lastFiles();
-    return new Succession(catalog, cluster, store, assumeStopped, archived);
-  }
+record Succession(List<Long> tenants, OptionalLong service) {
+  /** With no old store, on the operator's word. */
+  static final Succession ASSUMED = new Succession(List.of(), OptionalLong.empty());
 
   /**
-   * The clusters that the store must be taken from, which are stopped. Two clusters with the same
-   * files would each delete what the other still needs. It changes nothing.
+   * Changes nothing. It refuses a store that is not of the backup's cell and service, since a
+   * mistyped one would end a live cluster.
+   *
+   * @param own the group that is being restored into
+   * @param base where its numbers resume
    */
-  Set<Long> tenants(Manifest manifest) throws IOException {
-    requireNoOtherClaim();
-    Tenancy tenancy = store.tenancy();
-    var tenants = new TreeSet<>(tenancy.marked());
-    long source = manifest.coordinators().group();
-    // One of an earlier release has no mark, and is known only by files that no restore put here.
-    if (!tenancy.hasRestoreOf(source)
-        && store.hasAnyOf(
-            manifest.objects().stream().map(StoredObject::file).collect(Collectors.toSet()))) {
-      tenants.add(source);
-    }
-    tenants.remove(cluster);
-    requireStopped(tenants);
-    return tenants;
-  }
-
-  /** Keeps them from coming back, if their workers have stopped too. */
-  void evict(Set<Long> tenants) throws IOException {
-    if (!tenants.isEmpty()) {
-      awaitSignsOfLife();
-      requireNoOtherClaim();
-      requireStopped(tenants);
-    }
-    leaveNotes(tenants);
-    store.removeOtherMarks(cluster);
-  }
-
-  /** Keeps their coordinators from coming back. Their nodes and workers may run on. */
-  void evictInPlace(Set<Long> tenants) throws IOException {
-    for (long tenant : tenants) {
-      if (!catalog.isStopped(coordinatorsOf(tenant))) {
-        awaitSignsOfLife();
-        requireStopped(tenants);
-        break;
+  static Succession in(ObjectStore old, Manifest backup, long own, long base, boolean assumeStopped)
+      throws IOException {
+    long source = backup.coordinators().group();
+    long service = ServiceIdentity.of(backup.catalog(), source);
+    List<Long> tenants = tenantsOf(old, backup, own);
+    var kin = new ArrayList<Long>(tenants.contains(source) ? List.of(source) : List.of());
+    var archive = new ArchiveReader(old.archive());
+    List<Long> marked = old.tenancy().marked();
+    // The backup's cluster may have been replaced since. Its heir's catalog says whose that is.
+    for (long cluster : archive.clusters()) {
+      if (cluster != source && tenants.contains(cluster) && marked.contains(cluster)) {
+        CatalogImage heir =
+            archive.read(new ArchiveReader.Wanted(Long.MAX_VALUE, cluster, true)).image();
+        if (isOfTheSameCell(heir, cluster, backup)) {
+          if (heir.floor() >= base) {
+            throw RestoreNotes.behind("into the old store");
+          }
+          kin.add(cluster);
+          service = ServiceIdentity.of(heir, cluster);
+        }
       }
     }
-    leaveNotes(tenants);
-  }
-
-  /** One that has started or woken since the last look has not seen its note. */
-  private void leaveNotes(Set<Long> tenants) throws IOException {
-    requireNothingArchived(tenants);
-    for (long tenant : tenants) {
-      store.tenancy().evict(tenant);
-    }
-    requireStopped(tenants);
-    requireNothingArchived(tenants);
-  }
-
-  /** Coordinators that this command cannot reach still show in the store that they take writes. */
-  private void requireNothingArchived(Set<Long> tenants) throws IOException {
-    Map<Long, String> now = new ArchiveReader(store.archive()).lastFiles();
-    if (tenants.stream().anyMatch(each -> !Objects.equals(now.get(each), archived.get(each)))) {
+    if (kin.isEmpty()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
-          "the cluster that had this store has added to its archive since this restore began. Stop its coordinators, and run this again");
+          "the old store is not that of the backup's cluster, or of one that has replaced it. Check --old-store and --store");
     }
-  }
-
-  void requireStopped(Set<Long> tenants) throws IOException {
-    for (long tenant : tenants) {
-      requireStopped(coordinatorsOf(tenant), "the cluster that had this store");
-    }
-  }
-
-  private Coordinators coordinatorsOf(long tenant) throws IOException {
-    return new Coordinators(tenant, store.tenancy().addresses(tenant));
-  }
-
-  private void requireStopped(Coordinators old, String who) {
-    if (!assumeStopped && !catalog.isStopped(old)) {
-      throw new TidemarkException(ErrorCode.CONFLICT, old.whyNotReplaced(who));
-    }
-    if (assumeStopped && catalog.answers(old)) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT,
-          "%s still answers among %s. Stop its coordinators first".formatted(who, old.addresses()));
-    }
-  }
-
-  /**
-   * A worker that runs soon renews its cluster's claim. A coordinator that is paused for this long
-   * looks for its note when it wakes, as {@link Eviction} says.
-   */
-  private static void awaitSignsOfLife() throws InterruptedIOException {
-    try {
-      Thread.sleep(Eviction.SILENCE);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    }
-  }
-
-  private void requireNoOtherClaim() throws IOException {
-    List<String> claims = store.otherClaims(cluster);
+    var notes = new RestoreNotes(old.tenancy(), own);
+    kin.addAll(notes.heirs()); // One may have been lost before it had archived its restore.
+    var claims = new ArrayList<>(old.otherClaims(own));
+    claims.removeAll(kin.stream().map(ObjectStore::claimKey).toList());
     if (!claims.isEmpty()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
-          "another cluster has used this store. Give the new cluster a store of its own or, if the other is stopped for good, delete "
-              + claims
-              + " from the store");
+          "another cluster has used the old store too, and would be evicted. If it is stopped for good, delete %s from that store"
+              .formatted(claims));
     }
+    boolean isLatest = notes.endHere(assumeStopped);
+    return new Succession(tenants, isLatest ? OptionalLong.of(service) : OptionalLong.empty());
+  }
+
+  /** Whether a cluster besides {@code own} has used the store. */
+  static boolean isShared(ObjectStore store, Manifest backup, long own) throws IOException {
+    return !tenantsOf(store, backup, own).isEmpty() || !store.otherClaims(own).isEmpty();
+  }
+
+  private static List<Long> tenantsOf(ObjectStore store, Manifest backup, long own)
+      throws IOException {
+    Tenancy tenancy = store.tenancy();
+    var tenants = new TreeSet<>(tenancy.marked());
+    long source = backup.coordinators().group();
+    // One of an early release has no mark, and is known only by files that no restore put here.
+    if (!tenants.contains(source)
+        && (tenancy.isEvicted(source)
+            || (!tenancy.hasRestoreOf(source)
+                && store.hasAnyOf(
+                    backup.objects().stream()
+                        .map(StoredObject::file)
+                        .collect(Collectors.toSet()))))) {
+      tenants.add(source);
+    }
+    tenants.remove(own);
+    return List.copyOf(tenants);
+  }
+
+  private static boolean isOfTheSameCell(CatalogImage heir, long cluster, Manifest backup) {
+    long service = ServiceIdentity.of(backup.catalog(), backup.coordinators().group());
+    return CellDirectory.idOf(heir).name().equals(CellDirectory.idOf(backup.catalog()).name())
+        && service != 0
+        && (ServiceIdentity.of(heir, cluster) == service
+            || heir.provenance().ancestor() == service);
   }
 }

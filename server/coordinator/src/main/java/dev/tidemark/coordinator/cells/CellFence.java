@@ -55,9 +55,6 @@ public final class CellFence {
   private long wakings;
   private boolean witness;
 
-  /** Whether it was told that it is about to be replaced, so that no witness will do. */
-  private boolean dismissed;
-
   private @Nullable AwakePeriod cleared;
   private @Nullable TidemarkException refusal;
 
@@ -199,24 +196,10 @@ public final class CellFence {
   synchronized void recognised(AwakePeriod asked) {
     if (asked.equals(period())) {
       refusal = null;
-      dismissed = false;
       hasUnseenSkip = false;
       witness = true;
       cleared = asked;
     }
-  }
-
-  /** Closes until another cell recognises this one again, and says whether it had done so. */
-  synchronized boolean dismiss() {
-    boolean already = dismissed;
-    dismissed = true;
-    witness = false;
-    wakings++;
-    return already;
-  }
-
-  synchronized boolean isDismissed() {
-    return dismissed;
   }
 
   synchronized void refused(TidemarkException why) {
@@ -235,7 +218,6 @@ public final class CellFence {
     }
     witness =
         refusal == null
-            && !dismissed
             && !others.contains(Testimony.REFUSED)
             && (witness || others.contains(Testimony.WITNESS));
     cleared = witness && asked.term() > 0 ? asked : null;

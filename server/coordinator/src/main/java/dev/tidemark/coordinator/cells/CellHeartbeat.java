@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +41,6 @@ public final class CellHeartbeat implements AutoCloseable {
   /** Takes any value. */
   private static final Method<Boolean, CellFence.Testimony> TESTIFY =
       Method.of(13, Boolean.class, CellFence.Testimony.class);
-
-  /** Takes any value. Answers whether the member's next beat has had the cell recognised. */
-  private static final Method<Boolean, Boolean> AWAIT_BEAT =
-      Method.of(26, Boolean.class, Boolean.class);
 
   /** Takes any value. Answers {@link Eviction#isSure}. */
   private static final Method<Boolean, Boolean> IS_SURE =
@@ -78,8 +73,6 @@ public final class CellHeartbeat implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("store-lease").factory());
 
-  private final AtomicReference<CompletableFuture<Boolean>> nextBeat =
-      new AtomicReference<>(new CompletableFuture<>());
   private volatile boolean leading;
   private volatile @Nullable String absence;
 
@@ -117,10 +110,9 @@ public final class CellHeartbeat implements AutoCloseable {
   }
 
   public Handlers addTo(Handlers handlers) {
-    return Vouching.addTo(handlers, roster::group, planner, fence)
+    return handlers
         .serve(IS_SURE, (_, _) -> CompletableFuture.completedFuture(eviction.isSure()))
         .serve(LEASE_LEFT, (_, _) -> CompletableFuture.completedFuture(eviction.leaseLeftMs()))
-        .serve(AWAIT_BEAT, (_, _) -> nextBeat.get().copy())
         .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()));
   }
 
@@ -158,28 +150,27 @@ public final class CellHeartbeat implements AutoCloseable {
     if (fence.isAlone() && joining == null) {
       return;
     }
+    if (eviction.whyEvicted() != null) {
+      hangUp(); // While it reported, the first cell would refuse to let its place be taken.
+      return;
+    }
     CellFence.AwakePeriod period = fence.period();
     leading = period.term() > 0;
     boolean waiting =
         period.term() > 0 && !fence.isCleared() && fence.testimony() != CellFence.Testimony.REFUSED;
     if (waiting || !period.equals(lastPeriod) || wire.nowMs() >= dueMs) {
       lastPeriod = period;
-      CompletableFuture<Boolean> outcome = nextBeat.getAndSet(new CompletableFuture<>());
-      outcome.complete(beat(period));
+      beat(period);
       dueMs = wire.nowMs() + CellReport.PERIOD_MS - Timing.TICK_MS;
     }
   }
 
-  /** Says whether another cell has recognised this one. */
-  private boolean beat(CellFence.AwakePeriod period) {
+  private void beat(CellFence.AwakePeriod period) {
     try {
       if (period.term() == 0) {
         hangUp();
         fence.heard(period, askGroup());
-        if (fence.isDismissed()) {
-          awaitLeadersBeat(period);
-        }
-        return false;
+        return;
       }
       if (joining != null && first == null && wire.cluster() != Wire.NO_CLUSTER) {
         first =
@@ -197,7 +188,6 @@ public final class CellHeartbeat implements AutoCloseable {
       }
       fence.recognised(period);
       log(null);
-      return true;
     } catch (RuntimeException e) {
       TidemarkException failure = Failures.refusal(e);
       log(failure);
@@ -206,30 +196,11 @@ public final class CellHeartbeat implements AutoCloseable {
       } else if (!fence.isCleared()) {
         fence.heard(period, askGroup());
       }
-      return false;
-    }
-  }
-
-  /**
-   * A follower that was fenced has no line, and could not take over while the other cells are down.
-   * A recognition that its leader asks for from now on holds for it too (FirstCellTest).
-   */
-  private void awaitLeadersBeat(CellFence.AwakePeriod period) {
-    for (Member member : roster.others()) {
-      var _ =
-          wire.call(member.address(), AWAIT_BEAT, true, JOIN_TIMEOUT_MS)
-              .thenAccept(
-                  recognised -> {
-                    if (recognised) {
-                      fence.recognised(period);
-                    }
-                  });
     }
   }
 
   private void report(String cell, FirstCell to) {
     CellReport report = ownReport(cell, null, false);
-    Coordinators former = fence.cells().firstCoordinators();
     Cells heard;
     try {
       heard = to.call(join(report), TIMEOUT_MS);
@@ -239,20 +210,9 @@ public final class CellHeartbeat implements AutoCloseable {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      CellReport whole = ownReport(cell, null, true);
-      heard =
-          to.call(
-              join(to.leavesRunning(former) ? whole.leavingItsFirstRunning() : whole),
-              JOIN_TIMEOUT_MS);
+      heard = to.call(join(ownReport(cell, null, true)), JOIN_TIMEOUT_MS);
     }
     if (heard.revision() > report.revision()) {
-      if (!former.equals(Coordinators.UNKNOWN)
-          && former.group() != heard.firstCoordinators().group()) {
-        // Before the catalog forgets where they are.
-        to.leave(
-            former,
-            heard.hasReplaced(former.group()) ? Predecessors.Wish.RETIRE : Predecessors.Wish.FENCE);
-      }
       ownReport(cell, heard, false);
     }
   }

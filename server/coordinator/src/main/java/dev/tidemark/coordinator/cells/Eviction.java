@@ -5,6 +5,7 @@ import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.ForgottenCell;
 import dev.tidemark.store.LeaseNote;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
@@ -44,8 +45,7 @@ public final class Eviction implements Witness {
 
   private static final Logger LOG = LoggerFactory.getLogger(Eviction.class);
 
-  private static final String EVICTED =
-      "a restore has given this cluster's store to another cluster; stop this one";
+  private static final String EVICTED = ForgottenCell.EVICTED;
 
   /** The last look at all the notes that the cluster's marked store has answered. */
   private record Recorded(List<Member> members, long atMs) {

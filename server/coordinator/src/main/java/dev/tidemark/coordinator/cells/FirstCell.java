@@ -1,8 +1,6 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.CellReport;
-import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.CoordinatorLink;
@@ -13,8 +11,6 @@ import dev.tidemark.wire.WireOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -34,7 +30,6 @@ final class FirstCell implements AutoCloseable {
   private final LongPredicate isReplaced;
   private Wire wire;
   private CoordinatorLink link;
-  private volatile boolean closed;
 
   /**
    * Starts to connect.
@@ -89,39 +84,8 @@ final class FirstCell implements AutoCloseable {
     return wire.level();
   }
 
-  /** Whether the line has reached another first cell than {@code former}, and that one answers. */
-  boolean leavesRunning(Coordinators former) {
-    if (former.group() == wire.cluster()) {
-      return false;
-    }
-    try (var apart = new Wire(id, 1, options)) {
-      return Predecessors.anyAnswers(apart, former);
-    }
-  }
-
-  /**
-   * Fences the first cell that this one has left, and blocks for one attempt. Silence does not keep
-   * the cell from moving, since lost machines stay silent, but they are tried until this is closed.
-   */
-  void leave(Coordinators former, Predecessors.Wish wish) {
-    var tried = new CompletableFuture<Boolean>();
-    Thread.startVirtualThread(
-        () -> {
-          try (var apart = new Wire(id, 1, options)) {
-            while (!closed && !Predecessors.fence(apart, former, wish, Wire.NO_CLUSTER)) {
-              tried.complete(true);
-              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CellReport.PERIOD_MS));
-            }
-          } finally {
-            tried.complete(true);
-          }
-        });
-    tried.join();
-  }
-
   @Override
   public void close() {
-    closed = true;
     hangUp();
   }
 

@@ -114,8 +114,7 @@ class CellFenceTest {
     var east = new CellId("east", 7, 0);
     var joined = new Cells(east, 1, List.of(new Cells.Member(east, List.of(), false)));
     fence.learn(joined);
-    fence.dismiss();
-    assertThat(fence.whyObsolete()).as("fenced").isEmpty();
+    assertThat(fence.whyObsolete()).as("waiting").isEmpty();
 
     fence.refused(new TidemarkException(ErrorCode.FORBIDDEN, "replaced"));
     assertThat(fence.whyObsolete()).contains("replaced");
@@ -136,7 +135,7 @@ class CellFenceTest {
     eviction.tick(7, List.of(), 0);
     assertThat(lone.whyObsolete()).isEmpty();
     notes.complete(List.of(Tenancy.MARKED, Tenancy.EVICTED));
-    assertThat(lone.whyObsolete()).get().asString().contains("store to another cluster");
+    assertThat(lone.whyObsolete()).get().asString().contains("another cluster in this one's place");
   }
 
   @Test
@@ -158,20 +157,6 @@ class CellFenceTest {
     assertThat(answers()).isFalse();
     assertThat(fence.guard(forget, () -> CompletableFuture.completedFuture(left)))
         .isCompletedWithValue(left);
-  }
-
-  @Test
-  void aCellThatIsAboutToBeReplacedOpensOnlyOnTheFirstCellsLaterWord() {
-    CellFence.AwakePeriod before = fence.period();
-    assertThat(fence.dismiss()).isFalse();
-    fence.recognised(before);
-    fence.heard(fence.period(), List.of(Testimony.WITNESS));
-    assertThat(answers()).isFalse();
-    assertThat(fence.testimony()).isEqualTo(Testimony.UNSURE);
-    assertThat(fence.dismiss()).isTrue();
-
-    fence.recognised(fence.period());
-    assertThat(answers()).isTrue();
   }
 
   @Test

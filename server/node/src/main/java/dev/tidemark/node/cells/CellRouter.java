@@ -54,7 +54,7 @@ public final class CellRouter implements HttpService {
   private final HomeFinder homes;
   private final Wire wire;
 
-  private record Named(long cluster, long ancestor, @Nullable Cells cells, ClusterName name) {}
+  private record Named(long cluster, long service, @Nullable Cells cells, ClusterName name) {}
 
   private volatile Named named = new Named(Wire.NO_CLUSTER, 0, null, ClusterName.UNKNOWN);
 
@@ -471,18 +471,12 @@ public final class CellRouter implements HttpService {
     Named last = named;
     long cluster = wire.cluster();
     Cells cells = link.cells();
-    long ancestor = link.announced().ancestor();
-    List<Long> replaces = link.announced().replaces();
+    var leader = link.announced();
+    long service = Cells.serviceOf(cells, leader.ancestor(), leader.replaces(), cluster);
     if (last.cluster() != cluster
-        || !last.name().replaces().equals(replaces)
-        || last.ancestor() != ancestor
+        || last.service() != service
         || !Objects.equals(last.cells(), cells)) {
-      last =
-          new Named(
-              cluster,
-              ancestor,
-              cells,
-              ClusterName.of(cluster, cells).restoredFrom(ancestor, replaces));
+      last = new Named(cluster, service, cells, ClusterName.of(cluster, service, cells));
       named = last;
     }
     return last.name();

@@ -160,6 +160,8 @@ final class Endpoints {
             "DELETE /v1/nodes/{node}",
             MANAGE_CLUSTER,
             r -> overview.onNode(r, new Call.Forget(r.item()))),
+        Endpoint.of(
+            "cell_absence", "GET /v1/cells/{cell}/absence", MANAGE_CLUSTER, overview::cellAbsence),
         Endpoint.withBody(
             "forget_cell", "DELETE /v1/cells/{cell}", MANAGE_CLUSTER, overview::forgetCell),
         Endpoint.withBody(

@@ -404,7 +404,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     current.handling = false;
     current.answered = true;
     releaseBody(current);
-    ClusterName name = service.cluster().inReplyTo(current.head, reply.status());
+    ClusterName name = service.cluster().inReplyTo(current.head);
     context
         .writeAndFlush(reply.toHttp(current.head.protocolVersion(), current.keepAlive, name))
         .addListener(

@@ -1,5 +1,6 @@
 package dev.tidemark.node.http;
 
+import dev.tidemark.api.CellAbsence;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
@@ -216,6 +217,18 @@ final class Overview {
         .thenCompose(_ -> service.changeCell(CellId.FIRST.name(), call, request.arrival()))
         .thenApply(
             left -> Reply.json(new CellList(left.all().stream().map(Cells.Member::name).toList())));
+  }
+
+  CompletableFuture<Reply> cellAbsence(Request request) {
+    String cell = Checks.cellName(request.item());
+    var call = new Call.WhoIsReplaced(new Call.ForgetCell(cell, 0, true));
+    return requireSilence(cell)
+        .thenCompose(_ -> service.callCell(CellId.FIRST.name(), call, HttpService.timeoutMs(call)))
+        .thenApply(
+            absence -> {
+              long group = absence.groups().getFirst().group();
+              return Reply.json(new CellAbsence(group == 0 ? null : Long.toHexString(group)));
+            });
   }
 
   /** A cell whose coordinators cannot reach the first cell's is silent there, and takes writes. */

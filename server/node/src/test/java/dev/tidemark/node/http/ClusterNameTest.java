@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
-import dev.tidemark.core.protocol.Lineage;
-import dev.tidemark.known.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class ClusterNameTest {
-  private volatile ClusterName own = ClusterName.of(1, null);
+  private static final CellId EAST = new CellId("east", 77, 0);
+
+  private volatile ClusterName own = lone(1, 1);
 
   @AutoClose
   private final TestServer server =
@@ -29,7 +29,7 @@ class ClusterNameTest {
     assertThat(server.send("GET /healthz", "").head()).containsIgnoringCase("Tidemark-Cluster: 1");
     assertThat(writeFor(own).status()).isEqualTo(200);
 
-    TestServer.Response refused = writeFor(ClusterName.of(2, null));
+    TestServer.Response refused = writeFor(lone(2, 2));
     assertThat(refused.status()).isEqualTo(421);
     assertThat(refused.head())
         .as("a name to follow")
@@ -37,30 +37,17 @@ class ClusterNameTest {
   }
 
   @Test
-  void aRestoredClusterRefusesTheClientsOfItsKinAndTellsThemItsName() {
-    own = ClusterName.of(3, null).restoredFrom(1, List.of());
-
-    for (ClusterName kin :
-        List.of(ClusterName.of(1, null), ClusterName.of(2, null).restoredFrom(1, List.of()))) {
-      TestServer.Response refused = writeFor(kin);
-      assertThat(refused.status()).isEqualTo(421);
-      assertThat(refused.head()).containsIgnoringCase("Tidemark-Cluster: 3").doesNotContain("~");
+  void aReplacementTakesTheClientsOfItsServiceAndACopyTakesNone() {
+    own = lone(3, 1);
+    for (ClusterName kin : List.of(lone(1, 1), lone(2, 1), lone(3, 3))) {
+      TestServer.Response reply = writeFor(kin);
+      assertThat(reply.status()).isEqualTo(200);
+      assertThat(reply.head()).containsIgnoringCase("Tidemark-Cluster: 1 3");
     }
-    assertThat(writeFor(ClusterName.of(3, null)).status()).isEqualTo(200);
-    assertThat(writeFor(ClusterName.of(4, null).restoredFrom(5, List.of())).head())
-        .doesNotContainIgnoringCase("Tidemark-Cluster");
-  }
 
-  @Test
-  void itTellsOnlyThoseOfAClusterWhosePlaceItTook() {
-    own = ClusterName.of(4, null).restoredFrom(1, List.of(2L, 1L));
-
-    assertThat(writeFor(ClusterName.of(1, null)).head())
-        .containsIgnoringCase("Tidemark-Cluster: 4");
-    assertThat(writeFor(ClusterName.of(2, null).restoredFrom(1, List.of(1L))).head())
-        .containsIgnoringCase("Tidemark-Cluster: 4");
-    assertThat(writeFor(ClusterName.of(3, null).restoredFrom(1, List.of(1L))).head())
-        .doesNotContainIgnoringCase("Tidemark-Cluster");
+    own = lone(4, 4);
+    assertThat(writeFor(lone(1, 1)).status()).isEqualTo(421);
+    assertThat(writeFor(lone(3, 1)).head()).doesNotContainIgnoringCase("Tidemark-Cluster");
   }
 
   @Test
@@ -77,99 +64,63 @@ class ClusterNameTest {
   @Test
   void aNodeThatHasYetToJoinTakesNoCallThatNamesACluster() {
     own = ClusterName.UNKNOWN;
-    assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(503);
+    assertThat(writeFor(lone(1, 1)).status()).isEqualTo(503);
   }
 
+  /** The copy's cell has the live one's origin, and its restore may have reached nobody. */
   @Test
-  void theCellsOfOneServiceTakeEachOthersCallsAndNoOtherServices() {
-    var east = new CellId("east", 77, 0);
-    own = ClusterName.of(1, cells(1, CellId.FIRST, east));
-
-    assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(200);
-    assertThat(writeFor(ClusterName.of(2, cells(1, east, east))).status()).isEqualTo(200);
-    ClusterName other = ClusterName.of(3, cells(3, CellId.FIRST, new CellId("east", 78, 0)));
-    assertThat(writeFor(other).status()).isEqualTo(421);
-  }
-
-  @Test
-  void aNameOutlastsTheComingAndGoingOfCells() {
-    var east = new CellId("east", 77, 0);
-    var west = new CellId("west", 78, 0);
-    List<ClusterName> overTime =
+  void theCellsOfOneServiceTakeEachOthersCallsAndNoneOfACopys() {
+    List<ClusterName> live =
         List.of(
-            ClusterName.of(1, null),
-            ClusterName.of(2, cells(1, east, east)),
-            ClusterName.of(3, cells(1, west, west)));
+            lone(1, 1),
+            inService(1, 1, CellId.FIRST, 1),
+            inService(1, 1, EAST, 2),
+            inService(1, 5, CellId.FIRST, 5),
+            inService(1, 5, EAST, 6));
+    List<ClusterName> copy = List.of(inService(3, 3, CellId.FIRST, 3), inService(3, 3, EAST, 4));
 
-    for (ClusterName now : overTime) {
-      own = now;
-      assertThat(overTime).map(then -> writeFor(then).status()).containsOnly(200);
+    for (ClusterName each : live) {
+      own = each;
+      assertThat(live).map(name -> writeFor(name).status()).containsOnly(200);
+      assertThat(copy).map(name -> writeFor(name).status()).containsOnly(421);
+    }
+    for (ClusterName each : copy) {
+      own = each;
+      assertThat(live).map(name -> writeFor(name).status()).containsOnly(421);
+      assertThat(copy).map(name -> writeFor(name).status()).containsOnly(200);
     }
   }
 
   @Test
   void aRestoredFirstCellDoesNotGoByTheNumberInItsBackupsList() {
-    own =
-        ClusterName.of(3, cells(1, CellId.FIRST, new CellId("east", 77, 0)))
-            .restoredFrom(1, List.of());
+    own = inService(3, 1, CellId.FIRST, 3);
 
-    assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(421);
+    assertThat(writeFor(lone(1, 1)).status()).isEqualTo(421);
   }
 
+  /** Those were a cell's group, the later cells' origins, the first's group and any ancestor. */
   @Test
-  void norByTheOriginOfACellThatHasNotJoinedIt() {
-    var east = new CellId("east", 77, 0);
-    var fromBackup = new Cells.Member(east, List.of(), true);
-    own = ClusterName.of(3, new Cells(CellId.FIRST, 1, List.of(fromBackup)));
-
-    assertThat(writeFor(ClusterName.of(2, cells(2, CellId.FIRST, east))).status()).isEqualTo(421);
-  }
-
-  @Test
-  void noCellOfATrialCopyTakesTheLiveServicesCalls() {
-    var east = new CellId("east", 77, 0);
-    List<ClusterName> live =
-        List.of(
-            ClusterName.of(1, cells(1, CellId.FIRST, east)),
-            ClusterName.of(2, cells(1, east, east)));
-    List<ClusterName> trial =
-        List.of(
-            ClusterName.of(3, cells(3, CellId.FIRST, east, 900)),
-            ClusterName.of(4, cells(3, east, east, 900)));
-
-    for (ClusterName each : trial) {
+  void namesThatTheReleaseBeforeGaveOutKeepTheirMeaning() {
+    for (ClusterName each : List.of(inService(0, 5, CellId.FIRST, 5), inService(5, 5, EAST, 2))) {
       own = each;
-      assertThat(live).map(name -> writeFor(name).status()).containsOnly(421);
-      assertThat(trial).map(name -> writeFor(name).status()).containsOnly(200);
+      assertThat(writeFor(new ClusterName("5 4d ~1")).status()).isEqualTo(200);
+      assertThat(writeFor(new ClusterName("2 4d 5")).status()).isEqualTo(200);
+      assertThat(writeFor(new ClusterName("9 ~5")).status()).isEqualTo(421);
     }
+    assertThat(Cells.serviceOf(null, 5, List.of(5L), 9))
+        .as("a cluster that it restored")
+        .isEqualTo(9);
   }
 
-  /** Its restores found nobody running, so its list of cells has no mark of a copy. */
-  @Test
-  @KnownBug(id = "CLIENT-20", fails = "(?s)a live client's write.*but was: 200")
-  void norDoesARehearsalOfAllCellsThatCouldNotReachTheLiveOnes() {
-    var east = new CellId("east", 77, 0);
-    ClusterName live = ClusterName.of(1, cells(1, CellId.FIRST, east));
-    own = ClusterName.of(3, cells(3, CellId.FIRST, east)).restoredFrom(1, List.of(1L));
-
-    assertThat(writeFor(live).status()).as("a live client's write").isEqualTo(421);
+  private static ClusterName lone(long cluster, long service) {
+    return ClusterName.of(cluster, service, null);
   }
 
-  private static Cells cells(long first, CellId self, CellId later) {
-    return cells(first, self, later, 0);
-  }
-
-  private static Cells cells(long first, CellId self, CellId later, long copy) {
-    return new Cells(
-        self,
-        1,
-        List.of(
-            new Cells.Member(CellId.FIRST, List.of(), false, new Coordinators(first, List.of())),
-            new Cells.Member(later, List.of(), false)),
-        List.of(),
-        List.of(),
-        0,
-        new Lineage(List.of(), List.of(), List.of(), copy));
+  private static ClusterName inService(long service, long first, CellId self, long cluster) {
+    var head = new Cells.Member(CellId.FIRST, List.of(), false, new Coordinators(first, List.of()));
+    Cells cells =
+        new Cells(self, 1, List.of(head, new Cells.Member(EAST, List.of(), false))).of(service);
+    return ClusterName.of(cluster, Cells.serviceOf(cells, 0, List.of(), cluster), cells);
   }
 
   private TestServer.Response writeFor(ClusterName named) {

@@ -15,6 +15,7 @@ import dev.tidemark.api.Stats;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
@@ -205,6 +206,8 @@ class SampleService implements HttpService {
                       new CheckpointList.Entry("monday", 41, 2, 1, 100, null),
                       new CheckpointList.Entry("before-57", 41, 2, 1, 100, 9L)));
           case Call.ListDrafts _ -> new Call.Summaries(List.of(summary("shop/nightly", WAIT)));
+          case Call.WhoIsReplaced _ ->
+              new Call.Absence("east", List.of(new Coordinators(7, List.of("c1:7410"))));
           case Call.ForgetCell _ ->
               new Cells(CellId.FIRST, 2, List.of(new Cells.Member(CellId.FIRST, List.of(), false)));
           case Call.Describe _ -> new BuildRules(SPEC, 2, 1000, 100);

@@ -147,9 +147,10 @@ public final class ObjectStore implements Closeable {
         .toList();
   }
 
-  /** Shuts every other cluster out of this store. */
-  public void removeOtherMarks(long cluster) throws IOException {
+  /** Shuts every other cluster out of this store, by deleting its mark and its claim. */
+  public void removeOthers(long cluster) throws IOException {
     backend.delete(otherMarks(cluster));
+    backend.delete(otherClaims(cluster));
   }
 
   /**

@@ -76,9 +76,4 @@ public interface Volume extends Closeable {
                     new LostObjectException(
                         object, LostObjectException.Reason.MISSING, "is not in " + this));
   }
-
-  /** Whether it is known to have no room left. */
-  default boolean isFull() throws IOException {
-    return false;
-  }
 }

@@ -70,11 +70,7 @@ public final class Membership {
     return new CellReport(
         new Cells.Member(cells().self(), gateways(), false),
         cells().revision(),
-        new CellReport.Following(
-            cells().firstCoordinators().group(),
-            cells().lineage().beside(),
-            false,
-            cells().lineage().copy()),
+        new CellReport.Following(cells().firstCoordinators().group()),
         cells().all().stream().map(Cells.Member::id).toList(),
         cells().forgotten(),
         open.stream().mapToLong(node -> node.info().budgetBytes()).sum(),
@@ -84,7 +80,8 @@ public final class Membership {
         withNames ? names() : null,
         planner.catalog().token().revision(),
         planner.catalog().lastCollectionId(),
-        withNames ? NameGuards.unusedNames(planner.catalog()) : List.of());
+        withNames ? NameGuards.unusedNames(planner.catalog()) : List.of(),
+        cells().service());
   }
 
   List<String> names() {

@@ -1,9 +1,9 @@
 package dev.tidemark.core.planner.cells;
 
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.ServiceIdentity;
 import dev.tidemark.core.catalog.calls.NameGuards;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -12,7 +12,6 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
-import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ForgottenCell;
@@ -56,11 +55,6 @@ public final class Registrar {
   /** The cells whose names this planner has compared with the directory. */
   private final Set<String> compared = new HashSet<>();
 
-  /** The revision of the list that each cell last reported. */
-  private final Map<String, Long> revisions = new LinkedHashMap<>();
-
-  private final Map<String, Call.Absence> confirmed = new LinkedHashMap<>();
-
   public Registrar(PlannerState planner, Membership membership) {
     this.planner = planner;
     this.membership = membership;
@@ -72,7 +66,7 @@ public final class Registrar {
   /** Takes in a report. The answer says where {@code own} are, for a cell that may leave them. */
   public Cells join(CellReport report, long base, Coordinators own) {
     membership.requireToBe(FIRST);
-    keepCopiesApart(report, own);
+    long service = ServiceIdentity.admitting(report, planner.catalog(), own.group());
 
     CellId id = report.cell().id();
     if (!id.isFirst()) {
@@ -92,10 +86,6 @@ public final class Registrar {
     }
     if (known.isEmpty() && cells.all().size() >= MAX_CELLS) {
       throw conflict("a service has at most " + MAX_CELLS + " cells");
-    }
-    if (beside().contains(report.following().group())) {
-      // It has stopped, and this copy now takes its place after all.
-      var _ = membership.noteReplaced(List.of(report.following().group()));
     }
     boolean isNew = known.filter(member -> member.id().equals(id) && !member.awaited()).isEmpty();
 
@@ -128,7 +118,6 @@ public final class Registrar {
       note(each);
     }
     if (isNew) {
-      inheritMark(report.following().copy(), own);
       // A directory that was restored or started afresh may never have heard of some cells.
       for (CellId other : report.known()) {
         Cells.Member listed = members.get(other.name());
@@ -141,65 +130,16 @@ public final class Registrar {
       }
     }
     List<Cells.Member> all = List.copyOf(members.values());
-    revisions.put(id.name(), report.revision());
     // A cell is ahead of a first cell that was started afresh.
     if (!all.equals(cells.all())
-        || !newcomersAmong(all).equals(cells.lineage().newcomers())
+        || service != cells.lineage().service()
         || !clashes.equals(cells.clashes())
         || report.revision() > cells.revision()) {
-      set(all, cells.forgotten(), clashes, Math.max(report.revision(), cells.revision()));
+      long after = Math.max(report.revision(), cells.revision());
+      set(all, cells.forgotten(), clashes, after, service);
     }
     sweep.beginIfDue();
     return membership.cells();
-  }
-
-  /**
-   * A cell with a wrong {@code --join} must not pass between a service and its trial copy. The copy
-   * would serve old rows to the service's clients, and its restored and forgotten cells would
-   * displace the live ones (RegistrarTest).
-   */
-  private void keepCopiesApart(CellReport report, Coordinators own) {
-    CellReport.Following following = report.following();
-    if (following.beside().contains(own.group()) && !cameAfter(following.group())) {
-      throw new TidemarkException(
-          ErrorCode.UNAVAILABLE,
-          "this cell has joined a copy of that first cell, and cannot move to the original. Correct --join, or start a new cell on empty directories");
-    }
-    if (beside().contains(following.group())
-        && !membership.cells().hasReplaced(following.group())) {
-      var _ = namesIn(report);
-      if (following.isLeftRunning()) {
-        throw new TidemarkException(
-            ErrorCode.UNAVAILABLE,
-            "--join names a copy of this cell's first cell, which still runs. Correct --join or, if the copy is to replace it for good, stop the old first cell");
-      }
-    }
-  }
-
-  /**
-   * A trial's first cell that was started afresh, or restored, may not know that it has a copy's
-   * cells. Their origins would make it take the live service's calls (RegistrarTest). Its mark is
-   * its own, since it may be the live first cell, admitting a cell that has left a trial.
-   */
-  private void inheritMark(long mark, Coordinators own) {
-    Cells cells = membership.cells();
-    if (mark != 0 && cells.lineage().copy() == 0) {
-      mark(cells, mark ^ own.group());
-    }
-  }
-
-  private void mark(Cells cells, long mark) {
-    planner.record(new CatalogRecord.CellsSet(cells.asCopy(mark)));
-  }
-
-  /** Whether a restore has put this cluster in that one's place, so that it is no original. */
-  private boolean cameAfter(long group) {
-    Provenance.BackupId source = planner.catalog().provenance().restoredFrom();
-    return membership.cells().hasReplaced(group) || (source != null && source.cluster() == group);
-  }
-
-  private List<Long> beside() {
-    return planner.catalog().provenance().beside();
   }
 
   /** A directory that was restored may list cells that have since been forgotten. */
@@ -207,11 +147,11 @@ public final class Registrar {
     if (directory.cells().isEmpty()) {
       var _ = namesIn(report); // Nothing is recorded for a report that must be sent again.
       planner.record(new CatalogRecord.Bound(FIRST, membership.names()));
-      // Its backup knew of no cell, so the restore told none. Those that move here learn it now.
+      // Its backup knew of no cell, so the restore had no list to note this in.
       Provenance.BackupId source = planner.catalog().provenance().restoredFrom();
       if (source != null
           && source.cluster() != own.group()
-          && !beside().contains(source.cluster())
+          && source.ancestor() != 0
           && report.revision() > 0) {
         var _ = membership.noteReplaced(List.of(source.cluster()));
       }
@@ -296,20 +236,13 @@ public final class Registrar {
    * asking anyone, so a collection that was restored under a taken name would be served at once.
    */
   public Cells reserve(Call.Reserve call) {
-    requireConfirmed(call);
+    requireStopped(call);
     CellId restored = call.restored();
     String cell = restored.name();
     Cells cells = membership.cells();
     Cells.Member known = cells.find(cell).orElseThrow();
     planner.record(new CatalogRecord.Bound(cell, call.names()));
     membership.raiseFloor(restored.generation());
-    // The service that it comes from may run on, and go by its origin.
-    boolean isForeign =
-        Stream.concat(Stream.of(known.id()), cells.forgotten().stream())
-            .noneMatch(it -> it.origin() == restored.origin());
-    if (isForeign) {
-      mark(cells, restored.generation());
-    }
     var heir = new Cells.Member(restored, List.of(), known.awaited(), call.live().coordinators());
     set(
         cells.all().stream().map(each -> each.equals(known) ? heir : each).toList(),
@@ -339,7 +272,7 @@ public final class Registrar {
       throw conflict("cell " + cell + " may still be up; stop it first");
     }
     Coordinators known = membership.cells().find(cell).orElseThrow().coordinators();
-    return new Call.Absence(cell, List.of(known), planner.catalog().term(), lastHeard(cell));
+    return new Call.Absence(cell, List.of(known));
   }
 
   private Call.Absence absenceBefore(Call.Reserve call) {
@@ -376,36 +309,23 @@ public final class Registrar {
     var groups = new LinkedHashSet<Coordinators>();
     groups.add(known.coordinators());
     // A directory that is new or restored has not seen the backup's own cell go.
-    if ((vacant || known.awaited()) && !cells.hasForgotten(call.source().id())) {
+    // The backup of another service's cell makes a copy, which replaces nothing there.
+    boolean isOfThisService = call.service() == 0 || call.service() == cells.service();
+    if (isOfThisService && (vacant || known.awaited()) && !cells.hasForgotten(call.source().id())) {
       groups.add(call.source().coordinators());
     }
     groups.removeIf(group -> group.group() == call.live().coordinators().group());
-    return new Call.Absence(
-        cell, List.copyOf(groups), planner.catalog().term(), vacant ? 0 : lastHeard(cell));
+    return new Call.Absence(cell, List.copyOf(groups));
   }
 
-  public Cells confirm(Call.Absence absence) {
-    confirmed.put(absence.cell(), absence);
-    return membership.cells();
-  }
-
-  /**
-   * A cell that is cut off is as silent as a dead one, and goes on acknowledging writes. One that
-   * was fenced and has reported since is open again, so that confirmation is void (RegistrarTest).
-   */
-  private void requireConfirmed(Call.Replacing call) {
+  /** A cell that is cut off is as silent as a dead one, and goes on acknowledging writes. */
+  private void requireStopped(Call.Replacing call) {
     Call.Absence absence = absence(call);
-    boolean known = absence.equals(confirmed.remove(absence.cell()));
-    if (!known && !call.assumeStopped() && !absence.groups().isEmpty()) {
-      List<String> addresses =
-          absence.groups().stream().flatMap(group -> group.addresses().stream()).toList();
-      throw conflict(new Coordinators(0, addresses).whyNotReplaced("cell " + absence.cell()));
+    if (!call.assumeStopped() && !absence.groups().isEmpty()) {
+      throw conflict(
+          "cell %s is not known to be stopped, and could go on acknowledging writes that nobody sees. Give its store as --old-store, so that it is evicted. If that store is gone, stop the cell for good and add --assume-stopped"
+              .formatted(absence.cell()));
     }
-  }
-
-  private long lastHeard(String cell) {
-    Room room = rooms.get(cell);
-    return room == null ? -1 : room.reportedAt();
   }
 
   private void requireToSucceed(CellId known, Call.Reserve call) {
@@ -436,6 +356,15 @@ public final class Registrar {
 
   private void set(
       List<Cells.Member> all, List<CellId> forgotten, List<Cells.Clash> clashes, long after) {
+    set(all, forgotten, clashes, after, membership.cells().lineage().service());
+  }
+
+  private void set(
+      List<Cells.Member> all,
+      List<CellId> forgotten,
+      List<Cells.Clash> clashes,
+      long after,
+      long service) {
     planner.record(
         new CatalogRecord.CellsSet(
             new Cells(
@@ -445,38 +374,7 @@ public final class Registrar {
                 forgotten,
                 List.copyOf(clashes),
                 membership.cells().homesFrom(),
-                new Lineage(
-                    membership.cells().lineage().replaced(),
-                    beside(),
-                    newcomersAmong(all),
-                    copy()))));
-  }
-
-  /** A copy whose backup knew of no cell has had no list to mark. */
-  private long copy() {
-    Catalog catalog = planner.catalog();
-    Lineage lineage = membership.cells().lineage();
-    long fresh = lineage.copy() != 0 ? lineage.copy() : catalog.floor();
-    return catalog.provenance().copyIn(lineage, fresh);
-  }
-
-  /** A cell's coordinators are newcomers until every other cell has a list that names them. */
-  private List<String> newcomersAmong(List<Cells.Member> all) {
-    Cells cells = membership.cells();
-    var newcomers = new ArrayList<String>();
-    for (Cells.Member cell : all) {
-      Stream<Cells.Member> others =
-          cells.met().stream().filter(it -> !it.name().equals(cell.name()));
-      boolean listed =
-          cells.all().stream().anyMatch(it -> it.is(cell.name(), cell.coordinators().group()));
-      if (listed
-          ? cells.lineage().newcomers().contains(cell.name())
-              && others.anyMatch(it -> revisions.getOrDefault(it.name(), -1L) != cells.revision())
-          : !cell.id().isFirst() && others.findAny().isPresent()) {
-        newcomers.add(cell.name());
-      }
-    }
-    return List.copyOf(newcomers);
+                membership.cells().lineage().of(service))));
   }
 
   public Call.Home lookUp(String collection) {
@@ -547,7 +445,7 @@ public final class Registrar {
   }
 
   public Cells forget(Call.ForgetCell call) {
-    requireConfirmed(call);
+    requireStopped(call);
     writeOff(membership.cells().find(call.cell()).orElseThrow().id());
     membership.raiseFloor(call.floor());
     return membership.cells();

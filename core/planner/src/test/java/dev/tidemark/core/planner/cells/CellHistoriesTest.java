@@ -7,31 +7,25 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.collection.Waiting;
-import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.CellSurvey;
-import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.Change;
-import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
  * Adds, cuts off, loses, forgets and restores cells at random, with backups of any age, replaced
  * members and reused names, while clients write wherever they are let. The catalogs and the
- * directory are the real ones. The network, the fence and the look for old coordinators are models.
+ * directory are the real ones. The network, the fence and the stores are models.
  */
 class CellHistoriesTest {
   private static final String FIRST = "first";
@@ -40,8 +34,9 @@ class CellHistoriesTest {
 
   private enum Reach {
     WHOLE,
-    /** Its reports are lost, and it can be asked. */
-    ONE_WAY,
+    /** Its reports are lost. Its store is in the operator's reach. */
+    CUT_OFF,
+    /** So is its store. */
     SILENT,
     STOPPED
   }
@@ -52,6 +47,7 @@ class CellHistoriesTest {
     Group group;
     Reach reach = Reach.WHOLE;
     boolean open;
+    boolean evicted;
 
     /** By name, the writes that it must have. */
     final Map<String, SortedSet<Long>> owed = new TreeMap<>();
@@ -62,12 +58,11 @@ class CellHistoriesTest {
     }
 
     boolean serves(String name) {
-      return open && group.serves(name);
+      return open && !evicted && group.serves(name);
     }
   }
 
-  private record Backup(
-      String cell, CatalogImage image, Coordinators of, Map<String, SortedSet<Long>> writes) {}
+  private record Backup(String cell, Group saved, Map<String, SortedSet<Long>> writes) {}
 
   private final List<Life> lives = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
@@ -102,12 +97,12 @@ class CellHistoriesTest {
     assertThat(done)
         .containsKeys(
             "doubted",
-            "fenced",
+            "evicted while running",
             "forgotten",
             "restored",
             "first restored",
             "replaced",
-            "told a newer cell");
+            "copied");
   }
 
   private void act(String cell, String name) {
@@ -117,12 +112,10 @@ class CellHistoriesTest {
       return;
     }
     boolean later = !cell.equals(FIRST);
-    switch (random.nextInt(9)) {
+    switch (random.nextInt(10)) {
       case 0, 1 -> create(life, name);
       case 2 -> drop(life, name);
-      case 3 ->
-          backups.add(
-              new Backup(cell, life.group.image(), life.group.coordinators, copy(life.owed)));
+      case 3 -> backups.add(new Backup(cell, life.group.backUp(), copy(life.owed)));
       case 4 -> {
         life.reach = later ? pick(List.of(Reach.values())) : Reach.WHOLE;
         life.open &= life.reach != Reach.STOPPED;
@@ -130,6 +123,7 @@ class CellHistoriesTest {
       case 5 -> replaceMember(life);
       case 6 -> forget(cell);
       case 7 -> restore(cell);
+      case 8 -> joinACopy(life);
       default ->
           pick(lives.stream().filter(it -> it == life || !it.cell.equals(FIRST)).toList()).reach =
               Reach.WHOLE;
@@ -162,9 +156,9 @@ class CellHistoriesTest {
   }
 
   private void forget(String cell) {
-    var call = new Call.ForgetCell(cell, base, false);
-    clearWayFor(call);
-    first().registrar.forget(call);
+    first()
+        .registrar
+        .forget(new Call.ForgetCell(cell, base, evict(new Call.ForgetCell(cell, base, false))));
     service.remove(cell);
     count("forgotten");
   }
@@ -177,20 +171,19 @@ class CellHistoriesTest {
     Backup backup = pick(own);
     Group restored;
     if (cell.equals(FIRST)) {
-      replaceFirst(backup);
-      service.get(FIRST).reach = Reach.STOPPED;
-      service.get(FIRST).open = false;
-      restored = new Group(Restore.into(Group.alone().image(), backup.image(), base), 1 << 30);
+      service.get(FIRST).evicted = true;
+      restored = Group.alone().replace(backup.saved(), OptionalLong.of(first().service()), base);
       // The manual has every cell join it before anything is created, so those must be reached.
       service.values().stream()
           .filter(life -> !life.cell.equals(FIRST))
           .forEach(life -> life.reach = Reach.WHOLE);
     } else {
       Group fresh = Group.cell(cell, base);
-      Call.Reserve call = fresh.reservation(backup.image(), backup.of(), base);
-      clearWayFor(call);
-      first().registrar.reserve(call);
-      restored = new Group(fresh.restored(backup.image(), base), 1 << 30, fresh.coordinators);
+      CatalogImage image = backup.saved().image();
+      Coordinators source = backup.saved().coordinators;
+      boolean isEvicted = evict(fresh.reservation(image, source, base, false));
+      first().registrar.reserve(fresh.reservation(image, source, base, isEvicted));
+      restored = new Group(fresh.restored(image, base), 1 << 30, fresh.coordinators);
     }
     Life heir = enter(new Life(cell, restored));
     heir.open = cell.equals(FIRST);
@@ -198,78 +191,35 @@ class CellHistoriesTest {
     count(cell.equals(FIRST) ? "first restored" : "restored");
   }
 
-  /** Tells the other cells as a restore does, and starts the old first cell beside all of them. */
-  private void replaceFirst(Backup backup) {
-    Cells saved = new Catalog(backup.image()).directory().cells().orElse(null);
-    Cells old = first().membership.cells();
-    // A backup that names none of its present cells is restored as a copy.
-    if (saved == null
-        || saved.met().stream()
-            .noneMatch(
-                cell ->
-                    old.met().stream()
-                        .anyMatch(it -> it.is(cell.name(), cell.coordinators().group())))) {
-      return;
+  /** A cell is started with the address of a trial copy, which must change nothing. */
+  private void joinACopy(Life life) {
+    if (!life.cell.equals(FIRST) && life.group.service() != 0) {
+      Group copy = Group.alone().copyOf(first(), base);
+      assertThat(catchThrowable(() -> life.group.join(copy)))
+          .as(where)
+          .hasMessageContaining("another service");
+      count("copied");
     }
-    CellSurvey survey =
-        CellSurvey.of(
-            List.of(saved),
-            cells -> {
-              var answers = new LinkedHashMap<Cells.Member, Cells>();
-              cells.forEach(
-                  cell ->
-                      answering(cell)
-                          .forEach(life -> answers.put(cell, life.group.membership.cells())));
-              return answers;
-            });
-    if (survey
-        .missing(List.of(), at -> livesAt(at).allMatch(life -> life.reach == Reach.STOPPED))
-        .isPresent()) {
-      throw new TidemarkException(ErrorCode.CONFLICT, "a cell is not known to be told");
-    }
-    long group = first().coordinators.group();
-    survey.reached().stream()
-        .flatMap(this::answering)
-        .forEach(life -> life.group.membership.noteReplaced(List.of(group)));
-
-    Set<Map.Entry<String, Long>> vouching =
-        lives.stream()
-            .filter(
-                life ->
-                    !life.cell.equals(FIRST) && !life.group.membership.cells().hasReplaced(group))
-            .map(life -> Map.entry(life.cell, life.group.coordinators.group()))
-            .collect(Collectors.toSet());
-    assertThat(old.isVouchedFor(vouching))
-        .as("whether the old first cell opens at %s", where)
-        .isFalse();
-    count(survey.reached().size() > saved.met().size() ? "told a newer cell" : "told");
   }
 
-  private Stream<Life> livesAt(Coordinators at) {
-    return lives.stream().filter(life -> life.group.coordinators.group() == at.group());
-  }
-
-  private Stream<Life> answering(Cells.Member cell) {
-    return livesAt(cell.coordinators())
-        .filter(life -> life.reach == Reach.WHOLE || life.reach == Reach.ONE_WAY);
-  }
-
-  private void clearWayFor(Call.Replacing call) {
+  /** Evicts whom the call would replace, if their stores are in reach, and says whether it did. */
+  private boolean evict(Call.Replacing call) {
     first().cell.pass(Registrar.SILENCE_MS);
     lives.stream().filter(this::reports).forEach(this::report);
     Call.Absence absence = first().registrar.absence(call);
     List<Life> old =
         lives.stream().filter(life -> absence.groups().contains(life.group.coordinators)).toList();
-    if (!absence.groups().contains(Coordinators.UNKNOWN)
-        && old.stream().noneMatch(life -> life.reach == Reach.SILENT)) {
-      old.stream().filter(life -> life.open).forEach(_ -> count("fenced"));
-      old.forEach(life -> life.open = false);
-      first().registrar.confirm(absence);
+    if (absence.groups().contains(Coordinators.UNKNOWN)
+        || old.stream().anyMatch(life -> life.reach == Reach.SILENT)) {
+      return false;
     }
+    old.stream().filter(life -> life.open).forEach(_ -> count("evicted while running"));
+    old.forEach(life -> life.evicted = true);
+    return true;
   }
 
   private boolean reports(Life life) {
-    return life.reach == Reach.WHOLE && !life.cell.equals(FIRST);
+    return life.reach == Reach.WHOLE && !life.evicted && !life.cell.equals(FIRST);
   }
 
   private void report(Life life) {

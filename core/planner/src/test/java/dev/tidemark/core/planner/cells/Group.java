@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.catalog.ServiceIdentity;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.output.OutputBuffer;
@@ -28,6 +29,7 @@ import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.status.Memory;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One cell's planner, with one node. */
@@ -98,11 +100,9 @@ final class Group implements OutputBuffer.Io {
     return cell.catalog().image();
   }
 
-  /** As the leader of a later cell does it, when whatever it replaces is found stopped. */
+  /** As the leader of a later cell does it, once whatever it replaces is evicted. */
   Group restore(CatalogImage backup, Group first, long base) {
-    Call.Reserve call = reservation(backup, Coordinators.UNKNOWN, base);
-    first.registrar.confirm(first.registrar.absence(call));
-    first.registrar.reserve(call);
+    first.registrar.reserve(reservation(backup, Coordinators.UNKNOWN, base, true));
     return new Group(restored(backup, base), 1 << 30, coordinators);
   }
 
@@ -111,14 +111,15 @@ final class Group implements OutputBuffer.Io {
     return Restore.into(image(), backup.with(origin), base);
   }
 
-  Call.Reserve reservation(CatalogImage backup, Coordinators source, long base) {
+  Call.Reserve reservation(CatalogImage backup, Coordinators source, long base, boolean isEvicted) {
     CatalogImage restored = restored(backup, base);
     return new Call.Reserve(
         new Cells.Member(membership.cells().self(), List.of(), false, coordinators),
         new Cells.Member(CellDirectory.idOf(backup), List.of(), false, source),
         CellDirectory.idOf(restored),
         CellDirectory.namesOf(restored),
-        false);
+        isEvicted,
+        ServiceIdentity.of(backup, source.group()));
   }
 
   Group forced(long base) {
@@ -136,14 +137,54 @@ final class Group implements OutputBuffer.Io {
 
   void forget(String name, long base) {
     cell.pass(Registrar.SILENCE_MS);
-    var call = new Call.ForgetCell(name, base, false);
-    registrar.confirm(registrar.absence(call));
-    registrar.forget(call);
+    registrar.forget(new Call.ForgetCell(name, base, true));
   }
 
   Group restore(CatalogImage backup) {
     assertThat(Restore.obstacle(image(), backup, BASE)).isEmpty();
     return new Group(Restore.into(image(), backup, BASE), 1 << 30);
+  }
+
+  long service() {
+    return ServiceIdentity.of(image(), coordinators.group());
+  }
+
+  /** This first cell as it is now, for a restore later on. */
+  Group backUp() {
+    return new Group(image(), 1 << 30, coordinators);
+  }
+
+  private Provenance.BackupId asBackup() {
+    return new Provenance.BackupId(coordinators.group(), 1, 1);
+  }
+
+  /** This empty cluster, once it is a copy of that first cell. */
+  Group copyOf(Group backup) {
+    return copyOf(backup, BASE);
+  }
+
+  Group copyOf(Group backup, long base) {
+    return filled(
+        ServiceIdentity.copy(backup.image(), backup.asBackup(), image(), coordinators.group()),
+        base);
+  }
+
+  /** This empty cluster, once it has replaced that first cell through its store. */
+  Group replace(Group backup) {
+    return replace(backup, OptionalLong.of(backup.service()), BASE);
+  }
+
+  Group replace(Group backup, OptionalLong inherited, long base) {
+    List<Long> old = List.of(backup.coordinators.group());
+    return filled(
+        ServiceIdentity.replacement(
+            backup.image(), backup.asBackup(), image(), coordinators.group(), old, inherited),
+        base);
+  }
+
+  private Group filled(CatalogImage placed, long base) {
+    assertThat(Restore.obstacle(image(), placed, base)).isEmpty();
+    return new Group(Restore.into(image(), placed, base), 1 << 30, coordinators);
   }
 
   @Override

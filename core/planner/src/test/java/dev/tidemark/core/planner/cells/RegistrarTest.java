@@ -7,24 +7,19 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.CellDirectory;
-import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
-import dev.tidemark.core.protocol.CellReport;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,49 +33,6 @@ class RegistrarTest {
 
   private static ErrorCode refusal(Runnable call) {
     return catchThrowableOfType(TidemarkException.class, call::run).code();
-  }
-
-  @Test
-  void aCellsWordAloneOpensTheFirstOnlyOnceEveryOtherHasHeardOfIt() {
-    east.join(first);
-    assertThat(isVouchedForBy(east)).isTrue();
-    Group west = Group.cell("west", 8).join(first).join(first);
-
-    assertThat(isVouchedForBy(west)).as("whom a restore would not find").isFalse();
-    assertThat(isVouchedForBy(east)).isTrue();
-    assertThat(isVouchedForBy(Group.cell("east", 9))).as("other coordinators").isFalse();
-    east.join(first).join(first);
-    assertThat(isVouchedForBy(west)).isTrue();
-
-    Group north = Group.cell("north", 10).join(first);
-    Group south = Group.cell("south", 11).join(first);
-    first.forget("east", BASE);
-    first.forget("west", BASE);
-    assertThat(isVouchedForBy(south)).isFalse();
-    assertThat(isVouchedForBy(north, south)).as("newcomers, and nobody else").isTrue();
-  }
-
-  private boolean isVouchedForBy(Group... cells) {
-    return first
-        .membership
-        .cells()
-        .isVouchedFor(
-            Stream.of(cells)
-                .map(it -> Map.entry(it.membership.cells().self().name(), it.coordinators.group()))
-                .collect(Collectors.toSet()));
-  }
-
-  @Test
-  void aCellThatMovesToACopyOfItsFirstCellKeepsThatOnRecord() {
-    CatalogImage backup =
-        first
-            .image()
-            .with(
-                Provenance.ofRestore(new Provenance.BackupId(first.coordinators.group(), 1, 1, 1)));
-    east.join(first).join(Group.alone().restore(backup)).join(Group.alone());
-
-    assertThat(east.forced(4 * BASE).membership.cells().hasReplaced(first.coordinators.group()))
-        .isTrue();
   }
 
   @Test
@@ -104,147 +56,6 @@ class RegistrarTest {
     east.join(first).join(first);
 
     assertThat(first.membership.cells().homesFrom()).isGreaterThan(during.revision());
-  }
-
-  private Group copyBesideTheFirst() {
-    long live = first.coordinators.group();
-    var origin =
-        Provenance.ofRestore(new Provenance.BackupId(live, 1, 1).withoutAncestor(), List.of(live));
-    return Group.alone().restore(first.image().with(origin));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCellMovesToACopyOfItsFirstCellOnlyOnceThatHasStopped(boolean isInTheBackup) {
-    if (isInTheBackup) {
-      east.join(first);
-    }
-    Group copy = copyBesideTheFirst();
-    east.join(first);
-    CatalogImage before = copy.image();
-
-    CellReport running = east.membership.report(true).leavingItsFirstRunning();
-    assertThatThrownBy(() -> copy.registrar.join(running, BASE, copy.coordinators))
-        .hasMessageContaining("still runs");
-    CellReport unsure = east.membership.report(false);
-    assertThat(refusal(() -> copy.registrar.join(unsure, BASE, copy.coordinators)))
-        .isEqualTo(ErrorCode.NOT_FOUND);
-    assertThat(copy.image()).isEqualTo(before);
-
-    assertThat(east.join(copy).membership.cells().hasReplaced(first.coordinators.group())).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCopyAndItsCellsAndHeirsAreMarkedUntilItTakesItsSourcesPlace(boolean isInTheBackup) {
-    if (isInTheBackup) {
-      east.join(first);
-    }
-    Group copy = copyBesideTheFirst();
-    assertThat(markOf(copy) != 0).as("before any cell has joined it").isEqualTo(isInTheBackup);
-    Group west = Group.cell("west", 9).join(copy);
-    var ofCopy = new Provenance.BackupId(copy.coordinators.group(), 1, 1);
-    List<Long> beside = copy.image().provenance().beside();
-    CatalogImage backup = copy.image().with(Provenance.ofRestore(ofCopy, beside));
-    var heir = new Group(Restore.into(Group.alone().image(), backup, 4 * BASE), 1 << 30);
-
-    assertThat(markOf(copy)).isNotZero().isEqualTo(markOf(west)).isEqualTo(markOf(heir));
-    assertThat(markOf(east.join(first))).isZero();
-    assertThat(markOf(east.join(copy))).isZero();
-  }
-
-  @Test
-  void soIsAServiceThatRestoresAnothersCellButNotOneThatRestoresItsOwn() {
-    east.join(first);
-    Group scratch = Group.alone();
-    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
-    assertThat(markOf(twin.join(scratch))).isNotZero().isEqualTo(markOf(scratch));
-
-    first.forget("east", 2 * BASE);
-    Group heir = Group.cell("east", 9).join(first).restore(east.image(), first, 3 * BASE);
-    assertThat(markOf(heir.join(first))).isZero();
-  }
-
-  @Test
-  void theMarkOutlivesAFirstCellThatIsStartedAfresh() {
-    east.join(first);
-    Group scratch = Group.alone();
-    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
-    twin.join(scratch);
-
-    Group afresh = Group.alone();
-    assertThat(markOf(twin.join(afresh))).isNotZero().isEqualTo(markOf(afresh));
-    assertThat(markOf(east.join(Group.alone()))).isZero();
-  }
-
-  @Test
-  @KnownBug(id = "CLIENT-35", fails = "the mark that its clients know")
-  void aCopyKeepsItsNameThroughAFirstCellThatIsStartedAfresh() {
-    east.join(first);
-    Group scratch = Group.alone();
-    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
-    long mark = markOf(twin.join(scratch));
-
-    assertThat(markOf(twin.join(Group.alone())))
-        .as("the mark that its clients know")
-        .isEqualTo(mark);
-  }
-
-  @Test
-  void aCellThatLeavesARehearsalDoesNotGiveTheLiveServiceItsMark() {
-    east.join(first);
-    Group scratch = Group.alone();
-    Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE).join(scratch);
-    Group lab = Group.cell("lab", 9).join(scratch);
-    assertThat(markOf(lab)).isNotZero().isEqualTo(markOf(scratch));
-
-    lab.join(first);
-    assertThat(first.membership.cells().all()).hasSize(3);
-    assertThat(markOf(first)).isNotEqualTo(markOf(scratch));
-  }
-
-  @Test
-  @KnownBug(id = "CLIENT-33", fails = "the rehearsed cell's mark")
-  void alsoIfThatWasLostBeforeTheRestoredCellsFirstReport() {
-    east.join(first);
-    Group scratch = Group.alone();
-    Group twin = Group.cell("east", 8).join(scratch).restore(east.image(), scratch, 3 * BASE);
-    assertThat(markOf(scratch)).isNotZero();
-
-    assertThat(markOf(twin.join(Group.alone()))).as("the rehearsed cell's mark").isNotZero();
-  }
-
-  private static long markOf(Group group) {
-    return group.membership.cells().lineage().copy();
-  }
-
-  @Test
-  void aCellThatWasRestoredIntoACopyCannotDisplaceTheLiveOne() {
-    east.join(first);
-    Group copy = copyBesideTheFirst();
-    copy.forget("east", 2 * BASE);
-    Group twin = Group.cell("east", 8).join(copy).restore(east.image(), copy, 3 * BASE).join(copy);
-    CatalogImage before = first.image();
-
-    assertThatThrownBy(() -> twin.join(first)).hasMessageContaining("has joined a copy");
-    assertThat(first.image()).isEqualTo(before);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCopysCellMovesToAnEmptyClusterBesideItThatHasSinceTakenItsPlace(boolean isInTheBackup) {
-    Group copy = copyBesideTheFirst();
-    CatalogImage backup = copy.image();
-    east.join(copy);
-    long source = copy.coordinators.group();
-    CatalogImage placed =
-        (isInTheBackup ? copy.image().replacing(List.of(source)) : backup)
-            .with(Provenance.ofRestore(new Provenance.BackupId(source, 1, 1)));
-    var heir =
-        new Group(Restore.into(first.image(), placed, 4 * BASE), 1 << 30, first.coordinators);
-
-    assertThat(east.join(heir).membership.cells().firstCoordinators())
-        .isEqualTo(first.coordinators);
   }
 
   @Test
@@ -334,12 +145,12 @@ class RegistrarTest {
   @Test
   void aRestoredDirectoryGivesOutNoNameUntilItHasEveryCellsNames() {
     east.join(first);
-    CatalogImage backup = first.image();
+    Group backup = first.backUp();
     Group west = Group.cell("west", 8).join(first);
     east.join(first).create("shop", first.bind("shop", "east"));
     west.create("shed", first.bind("shed", "west"));
 
-    Group restored = Group.alone().restore(backup);
+    Group restored = Group.alone().replace(backup);
     assertThat(restored.membership.cells().all()).allMatch(cell -> cell.gateways().isEmpty());
     assertThat(refusal(() -> restored.bind("shop", null))).isEqualTo(ErrorCode.UNAVAILABLE);
     east.join(restored);
@@ -358,7 +169,7 @@ class RegistrarTest {
     Group fresh = Group.alone();
     east.join(fresh);
 
-    Group restored = fresh.restore(first.image());
+    Group restored = fresh.replace(first);
     assertThat(restored.bind("shop", null).cell()).isEqualTo("first");
     assertThat(restored.bind("shed", null).cell()).isEqualTo("east");
     fresh.bind("shop", "east");
@@ -477,7 +288,7 @@ class RegistrarTest {
     east.join(first).create("shop", first.bind("shop", "east"));
     Group fresh = Group.alone();
     Group second = Group.cell("east", 8).join(fresh);
-    Group directory = fresh.restore(first.image());
+    Group directory = fresh.replace(first);
     second.restore(east.image(), directory, 2 * BASE).join(directory);
 
     directory.cell.pass(Registrar.SILENCE_MS);
@@ -500,7 +311,7 @@ class RegistrarTest {
   @Test
   void aFirstCellThatWasForcedGivesOutNoNameUntilItHasEveryCellsNames() {
     east.join(first);
-    var oldDisk = new Group(first.image(), 1 << 30);
+    Group oldDisk = first.backUp();
     east.create("shop", first.bind("shop", "east"));
 
     Group forced = oldDisk.forced(BASE);
@@ -512,10 +323,10 @@ class RegistrarTest {
   @ParameterizedTest
   @ValueSource(strings = {"first", "east"})
   void aNameThatTwoCellsHaveStopsOnlyItselfUntilOneDropsIt(String keeper) {
-    CatalogImage backup = first.image();
+    Group backup = first.backUp();
     east.join(first).create("shop", first.bind("shop", "east"));
     east.create("orders", first.bind("orders", "east"));
-    Group restored = Group.alone().restore(backup);
+    Group restored = Group.alone().replace(backup);
     restored.create("shop", null);
 
     east.join(restored).join(restored);
@@ -533,9 +344,9 @@ class RegistrarTest {
 
   @Test
   void aCellThatDiedInAClashIsRestoredOnceTheOtherHasDroppedTheName() {
-    CatalogImage backup = first.image();
+    Group backup = first.backUp();
     east.join(first).create("shop", first.bind("shop", "east"));
-    Group restored = Group.alone().restore(backup);
+    Group restored = Group.alone().replace(backup);
     restored.create("shop", null);
     east.join(restored);
     restored.cell.pass(Registrar.SILENCE_MS);
@@ -564,7 +375,7 @@ class RegistrarTest {
     for (int seed = 0; seed < 300; seed++) {
       var random = new SplittableRandom(seed);
       var cells = new TreeMap<String, Group>(Map.of("first", Group.alone()));
-      var backups = new ArrayList<CatalogImage>();
+      var backups = new ArrayList<Group>();
       for (int step = 1; step <= 60; step++) {
         try {
           act(random, cells, backups, (2 + step) * BASE);
@@ -593,14 +404,13 @@ class RegistrarTest {
   }
 
   private static void act(
-      SplittableRandom random, Map<String, Group> cells, List<CatalogImage> backups, long base) {
+      SplittableRandom random, Map<String, Group> cells, List<Group> backups, long base) {
     Group directory = cells.get("first");
     String cell = List.of("first", "cell2", "cell3").get(random.nextInt(3));
     String name = List.of("a", "b", "c").get(random.nextInt(3));
     Group group = cells.get(cell);
-    List<CatalogImage> own =
-        backups.stream().filter(it -> CellDirectory.idOf(it).name().equals(cell)).toList();
-    CatalogImage backup = own.isEmpty() ? null : own.get(random.nextInt(own.size()));
+    List<Group> own = backups.stream().filter(it -> it.membership.cells().isSelf(cell)).toList();
+    Group backup = own.isEmpty() ? null : own.get(random.nextInt(own.size()));
     int action = random.nextInt(8);
     if (group == null) {
       cells.put(cell, Group.cell(cell, base));
@@ -609,17 +419,17 @@ class RegistrarTest {
     } else if (action == 2) {
       group.drop(name);
     } else if (action == 3 || action == 4) {
-      backups.add(group.image());
+      backups.add(group.backUp());
     } else if (action == 5) {
       directory.forget(cell, base);
       cells.remove(cell);
     } else if (backup != null && action == 6 && cell.equals("first")) {
-      cells.put(cell, new Group(backup, 1 << 30).forced(base));
+      cells.put(cell, backup.forced(base));
     } else if (backup != null && cell.equals("first")) {
-      cells.put(cell, new Group(Restore.into(Group.alone().image(), backup, base), 1 << 30));
+      cells.put(cell, Group.alone().replace(backup, OptionalLong.of(backup.service()), base));
     } else if (backup != null) {
       directory.cell.pass(Registrar.SILENCE_MS);
-      cells.put(cell, Group.cell(cell, base).restore(backup, directory, base));
+      cells.put(cell, Group.cell(cell, base).restore(backup.image(), directory, base));
     }
   }
 
@@ -628,11 +438,11 @@ class RegistrarTest {
   void aRestoredDirectoryHearsFromTheOthersWhichCellsWereForgotten(boolean itWakesFirst) {
     Group west = Group.cell("west", 8).join(first);
     east.join(first).create("shop", first.bind("shop", "east"));
-    CatalogImage backup = first.image();
+    Group backup = first.backUp();
     first.forget("east", BASE / 2);
     west.join(first).create("shop", first.bind("shop", "west"));
 
-    Group restored = Group.alone().restore(backup);
+    Group restored = Group.alone().replace(backup);
     if (itWakesFirst) {
       east.join(restored);
     }
@@ -645,7 +455,8 @@ class RegistrarTest {
   void aCellThatRunsOnCutOffIsNeitherForgottenNorRestoredOver() {
     east.join(first).create("shop", first.bind("shop", "east"));
     first.cell.pass(Registrar.SILENCE_MS);
-    Call.Reserve restore = Group.cell("east", 8).reservation(east.image(), east.coordinators, BASE);
+    Call.Reserve restore =
+        Group.cell("east", 8).reservation(east.image(), east.coordinators, BASE, false);
 
     assertThatThrownBy(() -> first.registrar.forget(new Call.ForgetCell("east", BASE, false)))
         .hasMessageContaining("not known to be stopped");
@@ -654,28 +465,25 @@ class RegistrarTest {
   }
 
   @Test
-  void aCellThatHasReportedSinceItWasFencedMustBeFencedAgain() {
+  void aDirectoryThatHasNotSeenTheBackupsCellGoLooksForItUnlessThatIsAnotherServices() {
+    Group backup = first.backUp();
     east.join(first);
-    first.cell.pass(Registrar.SILENCE_MS);
-    var forget = new Call.ForgetCell("east", BASE, false);
-    Call.Absence absence = first.registrar.absence(forget);
-    assertThat(absence.groups()).containsExactly(east.coordinators);
-
-    east.join(first);
-    first.cell.pass(Registrar.SILENCE_MS);
-    first.registrar.confirm(absence);
-    assertThatThrownBy(() -> first.registrar.forget(forget)).hasMessageContaining("not known");
-  }
-
-  @Test
-  void aNewDirectoryLooksForTheCellThatTheBackupWasTakenOf() {
-    east.join(first);
-    Group fresh = Group.alone();
+    Group heir = Group.alone().replace(backup);
     Call.Reserve restore =
-        Group.cell("east", 8).join(fresh).reservation(east.image(), east.coordinators, BASE);
+        Group.cell("east", 8).join(heir).reservation(east.image(), east.coordinators, BASE, false);
 
-    assertThat(fresh.registrar.absence(restore).groups()).containsExactly(east.coordinators);
-    assertThatThrownBy(() -> fresh.registrar.reserve(restore)).hasMessageContaining("not known");
+    Call.Absence absence = heir.registrar.absence(restore);
+    assertThat(absence.groups()).containsExactly(east.coordinators);
+    assertThat(absence.isAmong(List.of(first.coordinators.group()))).isFalse();
+    assertThat(absence.isAmong(List.of(east.coordinators.group()))).isTrue();
+    assertThatThrownBy(() -> heir.registrar.reserve(restore)).hasMessageContaining("not known");
+
+    Group scratch = Group.alone();
+    Call.Reserve trial =
+        Group.cell("east", 9)
+            .join(scratch)
+            .reservation(east.image(), east.coordinators, BASE, false);
+    assertThat(scratch.registrar.absence(trial).groups()).isEmpty();
   }
 
   @Test
@@ -740,11 +548,11 @@ class RegistrarTest {
   }
 
   @Test
-  void aCellKnowsWhichCoordinatorsItsFirstCellHasSoThatItCanFenceThemWhenItLeaves() {
+  void aCellKnowsWhichCoordinatorsItsFirstCellHas() {
     east.join(first);
     assertThat(east.membership.cells().firstCoordinators()).isEqualTo(first.coordinators);
 
-    Group restored = Group.alone().restore(first.image());
+    Group restored = Group.alone().replace(first);
     east.join(restored);
     assertThat(east.membership.cells().firstCoordinators()).isEqualTo(restored.coordinators);
   }

@@ -2,28 +2,29 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.known.KnownBug;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
-import dev.tidemark.local.Trees;
 import dev.tidemark.wire.FaultPlan;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * A restore from the archive on the operator's wrong word that the old coordinators are gone. Their
- * node then loses the store for a while, so that they cannot learn of the restore by chance.
+ * A restore from the archive beside old coordinators that are not gone. Their node may lose the
+ * store meanwhile, so that they cannot learn of the restore by chance.
  */
 @Tag("slow")
-class AssumedStoppedTest {
+class OutwaitedClusterTest {
   private static final String SHOP = "/v1/collections/shop";
   private static final FaultPlan NO_STORE =
       new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of());
@@ -31,7 +32,7 @@ class AssumedStoppedTest {
       new FaultPlan(Set.of("*"), Set.of("*"), Map.of(), 0, "", Map.of());
 
   @AutoClose
-  private final LocalCluster old = Clusters.named("assumed").nodes(1).faultHooks(true).start();
+  private final LocalCluster old = ShortLease.cluster("assumed").nodes(1).faultHooks(true).start();
 
   private final Path store = old.dir().resolve("store");
   private final List<LocalProcess> coordinators = old.processes(Role.COORDINATOR);
@@ -43,13 +44,11 @@ class AssumedStoppedTest {
     Eventually.holds(
         () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
     old.process("w1").kill();
-    Trees.delete(store.resolve("clusters"));
   }
 
   @Test
-  void coordinatorsThatAnswerAreNotReplacedAndThoseThatWerePausedAcknowledgeNothing() {
+  void coordinatorsThatWerePausedAcknowledgeNothing() {
     try (LocalCluster heir = startHeir()) {
-      assertThat(restoreInto(heir).fails("restore")).contains("still answers");
       coordinators.forEach(LocalProcess::pause);
       old.process("n1").setFaults(NO_STORE);
       restoreInto(heir).ok("restore");
@@ -62,33 +61,41 @@ class AssumedStoppedTest {
   }
 
   @Test
-  @KnownBug(
-      id = "STORE-35",
-      fails = "the old cluster's reply",
-      limit = "backup.md#what-a-restore-replaces")
   void norDoThoseThatRanOnOutOfReach() {
     try (LocalCluster heir = startHeir()) {
       coordinators.forEach(each -> each.setFaults(CUT_OFF));
       old.process("n1").setFaults(NO_STORE);
-      Eventually.holds(() -> restoreInto(heir).ok("restore"));
+      restoreInto(heir).ok("restore");
     }
     coordinators.forEach(each -> each.setFaults(FaultPlan.NONE));
     assertNoWriteIsAcknowledged();
   }
 
   @Test
-  void thoseOutOfReachAreNotReplacedWhileTheyAddToTheArchive() {
-    Trees.delete(store.resolve("addresses"));
+  void thoseThatTakeWritesUntilTheyAreEvictedLoseNone() {
     try (LocalCluster heir = startHeir()) {
-      var refusal = CompletableFuture.supplyAsync(() -> restoreInto(heir).fails("restore"));
-      Eventually.holds(
-          () -> {
-            var _ = http.post(SHOP + "/rows", "{\"id\": \"kept\"}");
-            assertThat(refusal).isDone();
-          });
-      assertThat(refusal.join()).contains("has added to its archive");
+      var restore = CompletableFuture.supplyAsync(() -> restoreInto(heir).ok("restore"));
+      int saved = 0;
+      while (!restore.isDone()) {
+        if (http.post(SHOP + "/rows", "{\"id\": \"r" + saved + "\"}").status() == 200) {
+          saved++;
+        }
+      }
+      restore.join();
+      assertThat(http.post(SHOP + "/rows", "{\"id\": \"lost\"}").status()).isEqualTo(503);
+
+      // The write that was refused last may have been saved too.
+      List<String> ids = IntStream.range(0, saved).mapToObj("r%d"::formatted).toList();
+      assertThat(ids).isNotEmpty();
+      var search =
+          SearchRequest.builder().ids(ids.subList(Math.max(0, saved - 100), saved)).build();
+      try (TidemarkClient client = Clusters.client(heir)) {
+        Eventually.holds(
+            () ->
+                assertThat(client.search("shop", search).total())
+                    .isEqualTo(Math.min(100, ids.size())));
+      }
     }
-    http.post(SHOP + "/rows", "{\"id\": \"kept\"}").ok();
   }
 
   private LocalCluster startHeir() {
@@ -98,11 +105,7 @@ class AssumedStoppedTest {
   private Cli restoreInto(LocalCluster heir) {
     String coordinator = heir.process("c1").address();
     return new Cli(
-        List.of(
-            "--archive=" + store,
-            "--coordinators=" + coordinator,
-            "--assume-stopped",
-            "--assume-complete"));
+        List.of("--archive=" + store, "--coordinators=" + coordinator, "--assume-complete"));
   }
 
   private void assertNoWriteIsAcknowledged() {
