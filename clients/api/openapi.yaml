@@ -2575,7 +2575,8 @@ components:
           type: boolean
           default: false
           description: >-
-            With cells, a collection that has changed since a backup needs this.
+            With cells, a drop keeps a checkpoint of the collection for a day. This keeps none,
+            and frees its files at once.
 
     ForgetCellRequest:
       type: object

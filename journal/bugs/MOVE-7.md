@@ -8,7 +8,15 @@
 
 **Fix.** They are one: `backup --collection NAME --drop`. It takes a write token before the backup and drops with that, so the catalog refuses the drop as late after any write or other change. It tries three times, and refuses a collection that has drafts.
 
-That left the plain `drop`, which the earlier manual used. The repair of a spoiled collection also is a backup, later writes and a drop, so the caller has to say which is meant. `backup --collection` records its last write in the catalog. In a service with cells, a drop after a later write gets 409, unless it has `discard_changes` (`DropAfterBackup`). The refusal tells the owner of a spoiled collection to leave the backup alone, since another run would spoil that too.
+Every drop in a service with cells also [keeps a checkpoint for a day](../what-a-drop-keeps.md), and a restore into another cell is refused if it lacks that checkpoint's changes. That covers a plain drop after any kind of backup.
+
+**Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aWriteAfterAMovesLastBackupIsKeptByTheDropAndMissedByTheRestore`, whose backup of the whole cell was an expected failure. `DroppedCheckpointsTest` has each kind of late change.
+
+## The attempts of 0.6.0
+
+They refused the drop, and are all deleted.
+
+`--drop` left the plain `drop`, which the earlier manual used. The repair of a spoiled collection also is a backup, later writes and a drop, so the caller has to say which is meant. `backup --collection` records its last write in the catalog. In a service with cells, a drop after a later write gets 409, unless it has `discard_changes` (`DropAfterBackup`). The refusal tells the owner of a spoiled collection to leave the backup alone, since another run would spoil that too.
 
 A tester found that a scheduled backup of the same collection lifted the refusal. The record now names the location, and once there are two, no later backup lifts it (`aBackupToAnotherPlaceDoesNotMakeTheDropSafe`).
 
@@ -21,9 +29,7 @@ A tester found that a scheduled backup of the same collection lifted the refusal
 
 **Cost.** Each try of `--drop` holds writes back for up to 2 s, as any drop does. With cells, a program that backs up single collections, writes to them and drops them must pass `discard_changes`. So must one that drops an own engine's collection after such a backup and a restart of the coordinators, which moves its numbers.
 
-**What it leaves.** A plain drop does not notice a backup of the whole cell. `MovedCollectionTest.norDoesAMoveByABackupOfTheWholeCell` shows that, and is expected to fail. It is refused while there are drafts. The record needs feature level 2 and this release's `backup` command. Before the upgrade is finalized, the trial restore [says not to drop](MOVE-11.md).
-
-**Test.** In `MovedCollectionTest`, `theLastBackupDropsOnlyWhatItHas`, and `aMoveThatEndsWithAPlainDropLosesNoWrite`, which was expected to fail and now expects the refusal. `MovedNameTest.aDropThatWouldLoseWritesSinceTheBackupMustSaySo` adds a change of leader.
+**What it left.** A plain drop did not notice a backup of the whole cell.
 
 **Two places with one name.** A tester lifted the refusal by a backup to another S3 server with the same bucket and prefix. A location's name now has its server (`BackupLocationTest`). The same path on two machines was still one place, so a backup of one collection now also leaves a random id in its location (`soIsTheSamePathOnAnotherMachine`). A copy of a backup has that id too, so a copy at the same path on another machine still passes for its original.
 

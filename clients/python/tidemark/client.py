@@ -140,7 +140,7 @@ class Tidemark:
         return self._redefine(collection, "PUT", {"fields": fields, **more})
 
     def drop(self, collection: str, discard_changes: bool = False) -> Json:
-        """With cells, one that has changed since a backup of it alone needs `discard_changes`."""
+        """With cells, a checkpoint of it is kept for a day, unless `discard_changes` is set."""
         body = {"discard_changes": True} if discard_changes else None
         return self._redefine(collection, "DELETE", body)
 

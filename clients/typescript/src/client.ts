@@ -228,7 +228,7 @@ export class Tidemark {
     return this.#redefine(collection, "PUT", definition);
   }
 
-  /** With cells, one that has changed since a backup needs `discard_changes`. */
+  /** With cells, a checkpoint of it is kept for a day, unless `discard_changes` is set. */
   drop(collection: string, options?: Schemas["DropRequest"]): Promise<CollectionStatus> {
     return this.#orderOf(collection).enqueue(ANY_ROW, (timeoutMs) =>
       this.#redefine(collection, "DELETE", options, timeoutMs),

@@ -47,9 +47,19 @@ abstract class BackupCommands implements Callable<Integer> {
             "Then drop that collection, unless it has acknowledged anything that the backup lacks.")
     boolean drop;
 
+    @Option(
+        names = "--dropped",
+        paramLabel = "ID",
+        description =
+            "Back up the checkpoint that its drop left. `tidemark dropped` lists the ids.")
+    @Nullable Long dropped;
+
     @Override
     void run(RemoteCatalog catalog, ObjectStore objects, BackupLocation backup) throws IOException {
-      if (!drop) {
+      if (dropped != null && (drop || collection == null)) {
+        throw new ParameterException(
+            spec.commandLine(), "--dropped needs --collection, and no --drop");
+      } else if (!drop) {
         super.run(catalog, objects, backup);
       } else if (collection == null) {
         throw new ParameterException(spec.commandLine(), "--drop needs --collection");
@@ -65,10 +75,10 @@ abstract class BackupCommands implements Callable<Integer> {
     Manifest transfer(
         RemoteCatalog catalog, ObjectStore objects, BackupLocation backup, LongConsumer progress)
         throws IOException {
-      Manifest taken =
-          Backup.take(catalog, objects, backup, collection, System.currentTimeMillis(), progress);
-      catalog.backedUp(taken, backup);
-      return taken;
+      long nowMs = System.currentTimeMillis();
+      return dropped == null || collection == null
+          ? Backup.take(catalog, objects, backup, collection, nowMs, progress)
+          : Backup.takeDropped(catalog, objects, backup, collection, dropped, nowMs, progress);
     }
 
     @Override

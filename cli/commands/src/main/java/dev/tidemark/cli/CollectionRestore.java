@@ -34,6 +34,11 @@ final class CollectionRestore {
   @Option(names = "--without-checkpoints", description = "Leave out its checkpoints.")
   boolean withoutCheckpoints;
 
+  @Option(
+      names = "--discard-changes",
+      description = "With cells: give up the later changes that its drop has kept, for good.")
+  boolean discards;
+
   record Summary(
       String collection,
       String takenAt,
@@ -61,7 +66,7 @@ final class CollectionRestore {
                                 collection,
                                 recovery.source().remedy())));
     long begun = System.nanoTime();
-    long id = recovery.restore(saved, name, image, timeMs);
+    long id = recovery.restore(saved, name, image, timeMs, discards);
     var summary =
         new Summary(
             name,

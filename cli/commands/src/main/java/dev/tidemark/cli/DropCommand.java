@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drop", description = "Drop a collection and all its rows, for good.")
+@Command(name = "drop", description = "Drop a collection and all its rows.")
 final class DropCommand extends ClientCommand {
   @Parameters(paramLabel = "COLLECTION")
   String collection;
@@ -24,7 +24,7 @@ final class DropCommand extends ClientCommand {
 
   @Option(
       names = "--discard-changes",
-      description = "With cells: drop it even if it has changed since a `backup --collection`.")
+      description = "With cells: keep no checkpoint of it for a day, and free its files now.")
   boolean discards;
 
   @Override

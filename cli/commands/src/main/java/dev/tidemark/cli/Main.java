@@ -70,6 +70,7 @@ public final class Main {
           UpgradeCommand.class,
           BackupCommands.Take.class,
           BackupCommands.Restore.class,
+          DroppedCommand.class,
           ReplaceMemberCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,

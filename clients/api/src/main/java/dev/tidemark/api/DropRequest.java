@@ -1,4 +1,4 @@
 package dev.tidemark.api;
 
-/** Says whether a drop gives up the writes since a backup of its collection alone. */
+/** Says whether a drop does without the checkpoint that a service with cells keeps for a day. */
 public record DropRequest(boolean discardChanges) {}

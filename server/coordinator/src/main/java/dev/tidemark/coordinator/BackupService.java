@@ -77,7 +77,8 @@ final class BackupService {
     return handlers
         .serveAnyCluster(RemoteCatalog.EXPORT, (_, at) -> inTurn(() -> export(at)))
         .serveAnyCluster(RemoteCatalog.HOLD, (_, files) -> inbox.call(files))
-        .serveAnyCluster(RemoteCatalog.BACKED_UP, (_, backup) -> inbox.call(backup))
+        .serveAnyCluster(RemoteCatalog.LIST_DROPPED, (_, call) -> inbox.call(call))
+        .serveAnyCluster(RemoteCatalog.DISCARD_DROPPED, (_, call) -> inbox.call(call))
         .serveAnyCluster(
             RemoteCatalog.DROP, (_, drop) -> inTurn(smallTurns, () -> steps.drop(drop)))
         .serveAnyCluster(

@@ -26,8 +26,7 @@ record RestoreSteps(Inbox inbox, CatalogReplica replica, CellFence fence, CellHe
 
   /** Drops a collection that is to be restored in another cell. It blocks. */
   boolean drop(RemoteCatalog.Drop drop) {
-    // Its token is from before the backup, so it discards nothing.
-    var call = new Call.Drop(drop.collection(), true, true);
+    var call = new Call.Drop(drop.collection());
     var _ = ask(new Call.Guarded<>(call, drop.key(), drop.token()));
     return true;
   }

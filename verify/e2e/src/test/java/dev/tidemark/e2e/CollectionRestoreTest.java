@@ -79,7 +79,11 @@ class CollectionRestoreTest {
       second.ok("backup", dir.resolve("second"));
       ok(inFirst, "DELETE", SHOP, "");
       damage(dir.resolve("first"));
-      assertThat(first.fails(restore)).contains("the backup is damaged");
+      assertThat(
+              first.fails(
+                  "restore", dir.resolve("first"), "--collection=shop", "--discard-changes"))
+          .contains("the backup is damaged");
+      assertThat(first.fails(restore)).contains("a later collection shop");
       first.ok("restore", dir.resolve("second"), "--collection=shop");
       assertIsAsItWas(inSecond);
       JsonNode back = ok(inSecond, "POST", SHOP + "/rollback", "{\"checkpoint\": \"full\"}");

@@ -9,24 +9,31 @@ import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.Role;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The nodes' and the commands' part in taking a name to another cell. */
 class MovedCollectionTest {
   private static final String ROW = "{\"id\": \"a\"}";
+  private static final int BULK_ROWS = 10_000;
 
   private static LocalCluster cluster;
   private static Http http;
@@ -71,12 +78,45 @@ class MovedCollectionTest {
         "POST", name + "/rollback", "{\"checkpoint\": \"good\"}", Headers.IDEMPOTENCY_KEY, key);
   }
 
-  private static Cli cli(String coordinator, String store, String collection) {
+  private static Path storeOf(String cell) {
+    return cluster.dir().resolve(cell.equals("first") ? "store" : "store/" + cell);
+  }
+
+  private static Cli coordinatorsOf(String cell, String... flags) {
+    String address = cluster.processes(cell, Role.COORDINATOR).getFirst().address();
     return new Cli(
-        List.of(
-            "--coordinators=" + cluster.process(coordinator).address(),
-            "--store=" + cluster.dir().resolve(store),
-            "--collection=" + collection));
+        Stream.concat(Stream.of("--coordinators=" + address), Stream.of(flags)).toList());
+  }
+
+  private static Cli in(String cell) {
+    return coordinatorsOf(cell, "--store=" + storeOf(cell));
+  }
+
+  private static Cli in(String cell, String collection) {
+    return coordinatorsOf(cell, "--store=" + storeOf(cell), "--collection=" + collection);
+  }
+
+  private static List<Long> keptIds(String cell, String name) {
+    return coordinatorsOf(cell)
+        .json("dropped")
+        .valueStream()
+        .filter(each -> each.get("collection").asString().equals(name))
+        .map(each -> each.get("id").asLong())
+        .toList();
+  }
+
+  /** So many rows that they go to the store, and not to the log. */
+  private static String bulk(String prefix) {
+    return IntStream.range(0, BULK_ROWS)
+        .mapToObj(
+            row ->
+                "{\"id\": \"%s-%d\", \"title\": \"%s\"}"
+                    .formatted(prefix, row, new UUID(row, -row)))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static int rowsOf(String name) {
+    return send("POST", name + "/search", "{}").ok().get("total").asInt();
   }
 
   @Test
@@ -131,7 +171,7 @@ class MovedCollectionTest {
     }
 
     send("PUT", "busy/drafts/next", "{\"from\": \"empty\"}").ok();
-    assertThat(cli("c1", "store", "busy").fails("backup", dir, "--drop")).contains("busy/next");
+    assertThat(in("first", "busy").fails("backup", dir, "--drop")).contains("busy/next");
     send("GET", "busy", "").ok();
   }
 
@@ -142,63 +182,97 @@ class MovedCollectionTest {
     write("lazy", "first", ROW).ok();
   }
 
-  @Test
-  void aMoveThatEndsWithAPlainDropLosesNoWrite() {
-    SetUp.run(() -> create("plain", "first").ok());
-    cli("c1", "store", "plain").ok("backup", dir);
-    write("plain", "late", ROW).ok();
-    assertThat(send("DELETE", "plain", "").status()).isEqualTo(409);
-    cli("c1", "store", "plain").ok("backup", dir);
-    send("DELETE", "plain", "").ok();
-    cli("cell2-c1", "store/cell2", "plain").ok("restore", dir);
+  @ParameterizedTest
+  @CsvSource({"first, cell2, true", "cell2, first, true", "cell2, first, false"})
+  void aWriteAfterAMovesLastBackupIsKeptByTheDropAndMissedByTheRestore(
+      String from, String to, boolean ofItAlone) {
+    String name = "late-" + from + "-" + ofItAlone;
+    Path early = dir.resolve("early");
+    create(name, from).ok();
+    write(name, "early", bulk("early")).ok();
+    (ofItAlone ? in(from, name) : in(from)).ok("backup", early);
+    write(name, "late", ROW).ok();
+    write(name, "late in bulk", bulk("late")).ok();
+    send("DELETE", name, "").ok();
 
-    assertThat(send("POST", "plain/search", "{}").ok().get("total").asInt())
-        .as("the moved rows")
-        .isOne();
+    long id = keptIds(from, name).getFirst();
+    assertThat(in(to, name).fails("restore", early)).contains("lacks changes", "--dropped " + id);
+    assertThat(in(to, name).fails("restore", early, "--as=other")).contains("lacks changes");
+    assertThat(send("GET", name, "").status()).isEqualTo(404);
+
+    Path last = ofItAlone ? early : dir.resolve("last");
+    in(from, name).ok("backup", last, "--dropped", id);
+    in(to, name).ok("restore", last);
+    assertThat(rowsOf(name)).isEqualTo(2 * BULK_ROWS + 1);
   }
 
   @Test
-  @KnownBug(id = "MOVE-7", fails = "the drop")
-  void norDoesAMoveByABackupOfTheWholeCell() {
-    SetUp.run(() -> create("whole", "cell2").ok());
-    new Cli(
-            List.of(
-                "--coordinators=" + cluster.process("cell2-c1").address(),
-                "--store=" + cluster.dir().resolve("store/cell2")))
-        .ok("backup", dir);
-    write("whole", "late", ROW).ok();
-
-    assertThat(send("DELETE", "whole", "").status()).as("the drop").isEqualTo(409);
+  void aCollectionMovesBackAndForthButNotByTheBackupOfAnEarlierMove() {
+    create("pendulum", "first").ok();
+    List<String> cells = List.of("first", "cell2", "first", "cell2");
+    for (int move = 0; move < 3; move++) {
+      Path backup = dir.resolve("move-" + move);
+      write("pendulum", "write-" + move, "{\"id\": \"row-%d\"}".formatted(move)).ok();
+      in(cells.get(move), "pendulum").ok("backup", backup, "--drop");
+      Cli target = in(cells.get(move + 1), "pendulum");
+      if (move > 0) {
+        assertThat(target.fails("restore", dir.resolve("move-" + (move - 1))))
+            .contains("a later collection pendulum");
+      }
+      target.ok("restore", backup);
+    }
+    assertThat(rowsOf("pendulum")).isEqualTo(3);
   }
 
   @Test
-  void aPlainDropAfterABackupLosesNoDraft() {
-    SetUp.run(() -> create("drafted", "first").ok());
-    SetUp.run(() -> send("PUT", "drafted/drafts/next", "{\"from\": \"empty\"}").ok());
-    cli("c1", "store", "drafted").ok("backup", dir);
+  void aNamesakeThatIsDiscardedHidesNoLateWrite() {
+    create("twice", "first").ok();
+    in("first", "twice").ok("backup", dir);
+    write("twice", "late", ROW).ok();
+    send("DELETE", "twice", "").ok();
+    create("twice", "cell2").ok();
+    new Cli(List.of("--url=" + cluster.url())).ok("drop", "twice", "--discard-changes");
 
-    assertThat(send("DELETE", "drafted", "").body()).contains("has drafts");
-    send("DELETE", "drafted/drafts/next", "").ok();
-    send("DELETE", "drafted", "").ok();
+    assertThat(keptIds("cell2", "twice")).isEmpty();
+    assertThat(in("cell2", "twice").fails("restore", dir)).contains("lacks changes");
   }
 
   @Test
-  void aSpoiledCollectionIsDroppedWithItsLaterWritesOnRequest() {
-    SetUp.run(() -> create("spoiled", "cell2").ok());
-    cli("cell2-c1", "store/cell2", "spoiled").ok("backup", dir);
-    write("spoiled", "junk", ROW).ok();
-    var client = new Cli(List.of("--url=" + cluster.url()));
+  void aSpoiledCollectionIsRepairedInItsCellAndMovedOnlyByDiscardingItsChanges() {
+    create("spoiled", "cell2").ok();
+    in("cell2", "spoiled").ok("backup", dir);
+    write("spoiled", "junk", bulk("junk")).ok();
+    send("DELETE", "spoiled", "").ok();
+    Path folder = storeOf("cell2").resolve(keptIds("cell2", "spoiled").getFirst().toString());
 
-    assertThat(client.fails("drop", "spoiled")).contains("--discard-changes");
-    client.ok("drop", "spoiled", "--discard-changes");
-    assertThat(send("GET", "spoiled", "").status()).isEqualTo(404);
+    in("cell2", "spoiled").ok("restore", dir, "--as=repaired");
+    assertThat(rowsOf("repaired")).isZero();
+    assertThat(folder).isNotEmptyDirectory();
+
+    in("first", "spoiled").ok("restore", dir, "--discard-changes");
+    assertThat(rowsOf("spoiled")).isZero();
+    assertThat(keptIds("cell2", "spoiled")).isEmpty();
+    Eventually.holds(() -> assertThat(folder.toFile().list()).isNullOrEmpty());
+  }
+
+  @Test
+  void aCheckpointIsDiscardedByItsId() {
+    create("unwanted", "first").ok();
+    send("DELETE", "unwanted", "").ok();
+    long id = keptIds("first", "unwanted").getFirst();
+    assertThat(coordinatorsOf("first").ok("dropped")).contains("unwanted", "24 h more");
+
+    coordinatorsOf("first").ok("dropped", "--discard", id);
+
+    assertThat(coordinatorsOf("first").fails("dropped", "--discard", id)).contains("keeps no");
+    assertThat(in("first", "unwanted").fails("backup", dir, "--dropped", id)).contains("keep no");
   }
 
   @Test
   void aRollbackThatFoundNoCheckpointCanBeSentAgainOnceThatIsSet() {
     SetUp.run(() -> create("undone", "first").ok());
-    cli("c1", "store", "undone").ok("backup", dir, "--drop");
-    cli("cell2-c1", "store/cell2", "undone").ok("restore", dir);
+    in("first", "undone").ok("backup", dir, "--drop");
+    in("cell2", "undone").ok("restore", dir);
 
     assertThat(rollBack("undone", "back").status()).isEqualTo(404);
     send("PUT", "undone/checkpoints/good", "{}").ok();
@@ -211,10 +285,10 @@ class MovedCollectionTest {
     JsonNode saved = write("shop", "saved", ROW).ok();
     send("POST", "shop/fence", "{\"keys\": [\"fenced\"]}").ok();
 
-    cli("c1", "store", "shop").ok("backup", dir, "--drop");
+    in("first", "shop").ok("backup", dir, "--drop");
     assertThat(write("shop", "between", ROW).status()).isEqualTo(404);
     assertThat(rollBack("shop", "back").status()).isEqualTo(404);
-    cli("cell2-c1", "store/cell2", "shop").ok("restore", dir);
+    in("cell2", "shop").ok("restore", dir);
 
     assertThat(write("shop", "between", ROW).body()).contains("has been fenced");
     assertThat(rollBack("shop", "back").body()).contains("has been fenced");

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,9 @@ public final class Catalog {
   /** The names of the drafts of each collection that has any. */
   private final Map<String, List<String>> drafts = new HashMap<>();
 
+  /** By name, oldest first. */
+  private final Map<String, List<DroppedCollection>> dropped = new TreeMap<>();
+
   private final Receipts receipts;
   private final CellDirectory directory;
   private final Revisions revisions;
@@ -84,6 +88,7 @@ public final class Catalog {
     revision = image.revision();
     image.nodes().forEach(node -> nodes.put(node.info().id(), node));
     image.collections().forEach(this::add);
+    image.dropped().forEach(this::keep);
     receipts = new Receipts(image.receipts());
     directory = new CellDirectory(image.directory());
     revisions = new Revisions(image.revisions());
@@ -109,7 +114,8 @@ public final class Catalog {
         skippedEpochs,
         provenance,
         level,
-        usage.image());
+        usage.image(),
+        dropped());
   }
 
   /**
@@ -204,7 +210,8 @@ public final class Catalog {
       }
       case CatalogRecord.Spilled r -> edit(r, edit -> edit.spill(r.checkpoint(), r.file()));
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
-      case CatalogRecord.Dropped(String name) -> revisions.drop(name, remove(name), uploadEpoch);
+      case CatalogRecord.Dropped(String name, long keptUntil) -> drop(name, keptUntil);
+      case CatalogRecord.DroppedDiscarded(String name, long id) -> discardDropped(name, id);
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec()));
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
       case CatalogRecord.Saved r -> {
@@ -352,19 +359,35 @@ public final class Catalog {
     revisions.mark(SubjectNames.ofRestored(state.spec()), uploadEpoch, floor);
   }
 
+  private void drop(String name, long keptUntil) {
+    if (keptUntil > 0) {
+      keep(DroppedCollection.of(get(name), keptUntil));
+    }
+    revisions.drop(name, remove(name), uploadEpoch);
+  }
+
+  private void keep(DroppedCollection kept) {
+    dropped.computeIfAbsent(kept.name(), _ -> new ArrayList<>()).add(kept);
+  }
+
+  private void discardDropped(String name, long id) {
+    dropped.computeIfPresent(
+        name, (_, all) -> all.removeIf(each -> each.id() == id) && all.isEmpty() ? null : all);
+  }
+
   /** Returns the collection's id. */
   long remove(String name) {
-    CollectionState dropped = Objects.requireNonNull(collections.remove(name), name);
-    loggedBytes -= dropped.loggedBytes();
-    countTail(dropped, -1);
-    usage.forgetCollection(dropped.spec().id());
-    tailCopyBytes -= dropped.draft() == null ? 0 : tailBytesOfOwner(name);
+    CollectionState gone = Objects.requireNonNull(collections.remove(name), name);
+    loggedBytes -= gone.loggedBytes();
+    countTail(gone, -1);
+    usage.forgetCollection(gone.spec().id());
+    tailCopyBytes -= gone.draft() == null ? 0 : tailBytesOfOwner(name);
     drafts.computeIfPresent(
         DraftName.owner(name), (_, names) -> names.remove(name) && names.isEmpty() ? null : names);
-    Counters last = dropped.counters();
+    Counters last = gone.counters();
     floor = Math.max(floor, Math.max(last.version(), last.change()));
     revision++;
-    return dropped.spec().id();
+    return gone.spec().id();
   }
 
   void save(CatalogRecord.Saved saved) {
@@ -577,6 +600,15 @@ public final class Catalog {
 
   public Collection<CollectionState> collections() {
     return Collections.unmodifiableCollection(collections.values());
+  }
+
+  /** The checkpoints that drops have left, by name and then oldest first. */
+  public List<DroppedCollection> dropped() {
+    return dropped.values().stream().flatMap(List::stream).toList();
+  }
+
+  public List<DroppedCollection> dropped(String name) {
+    return List.copyOf(dropped.getOrDefault(name, List.of()));
   }
 
   /** The names of a collection's drafts, oldest first. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param revisions null until a call has changed something
  * @param skippedEpochs the upload epochs that restores have jumped over
  * @param level the cluster's {@link FeatureLevels feature level}
+ * @param dropped the checkpoints that drops have left
  */
 public record CatalogImage(
     long position,
@@ -33,14 +34,19 @@ public record CatalogImage(
     long skippedEpochs,
     Provenance provenance,
     int level,
-    UsageTotals.Image usage) {
+    UsageTotals.Image usage,
+    List<DroppedCollection> dropped) {
   public CatalogImage {
     provenance = Objects.requireNonNullElse(provenance, Provenance.NONE); // Formats 1 to 3.
     level = Math.max(level, FeatureLevels.FIRST); // Formats 1 to 4.
     usage = Objects.requireNonNullElse(usage, UsageTotals.Image.EMPTY);
+    dropped = Objects.requireNonNullElse(dropped, List.of());
   }
 
-  /** What a backup keeps: no nodes, no revisions, and these collections and receipts. */
+  /**
+   * What a backup keeps: no nodes, revisions or dropped collections, and these collections and
+   * receipts.
+   */
   public CatalogImage cut(List<CollectionState> kept, Receipts.Image keptReceipts) {
     return new CatalogImage(
         position,
@@ -57,7 +63,8 @@ public record CatalogImage(
         skippedEpochs,
         provenance,
         level,
-        usage);
+        usage,
+        List.of());
   }
 
   CatalogImage with(CellDirectory.@Nullable Image cells, Provenance other) {
@@ -89,7 +96,8 @@ public record CatalogImage(
         skippedEpochs,
         other,
         level,
-        usage);
+        usage,
+        dropped);
   }
 
   public static final CatalogImage EMPTY =
@@ -108,5 +116,6 @@ public record CatalogImage(
           0,
           Provenance.NONE,
           FeatureLevels.FIRST,
-          UsageTotals.Image.EMPTY);
+          UsageTotals.Image.EMPTY,
+          List.of());
 }

@@ -3,9 +3,9 @@ package dev.tidemark.core.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.core.catalog.calls.NameGuards;
+import dev.tidemark.core.catalog.collection.BackupMark;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.CollectionState;
-import dev.tidemark.core.catalog.collection.DropAfterBackup;
 import dev.tidemark.core.catalog.collection.OpaqueCompaction;
 import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.catalog.collection.SavedRows;
@@ -138,7 +138,20 @@ public sealed interface CatalogRecord {
     String collection();
   }
 
-  record Dropped(String collection) implements OfCollection {}
+  /**
+   * Ends a collection or a draft.
+   *
+   * @param keptUntil of the {@link DroppedCollection} that it leaves, or 0 for none, as always
+   *     below feature level 3
+   */
+  record Dropped(String collection, long keptUntil) implements OfCollection {
+    public Dropped(String collection) {
+      this(collection, 0);
+    }
+  }
+
+  /** Ends a {@link DroppedCollection}. */
+  record DroppedDiscarded(String name, long id) implements CatalogRecord {}
 
   record Redefined(String collection, CollectionSpec spec) implements OfCollection {}
 
@@ -251,8 +264,8 @@ public sealed interface CatalogRecord {
   /** Gives up a waiting compaction or swap that is not in next. A seal is never discarded. */
   record Discarded(String collection, long change) implements OfCollection {}
 
-  /** See {@link CollectionState#backedUp}. */
-  record BackedUp(String collection, DropAfterBackup.Mark latest) implements OfCollection {}
+  /** Only 0.6.0 logs it. */
+  record BackedUp(String collection, BackupMark latest) implements OfCollection {}
 
   record RewriteOrdered(String collection) implements OfCollection {}
 

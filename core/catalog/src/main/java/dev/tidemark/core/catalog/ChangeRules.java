@@ -2,7 +2,6 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.catalog.collection.Alterations;
 import dev.tidemark.core.catalog.collection.CollectionState;
-import dev.tidemark.core.catalog.collection.DropAfterBackup;
 import dev.tidemark.core.catalog.collection.FlushRules;
 import dev.tidemark.core.catalog.collection.OpaqueCompaction;
 import dev.tidemark.core.catalog.collection.Waiting;
@@ -491,22 +490,5 @@ public final class ChangeRules {
 
   private static TidemarkException conflict(String message) {
     return new TidemarkException(ErrorCode.CONFLICT, message);
-  }
-
-  /** A cluster that has no cells moves nothing, so its drops are never refused. */
-  public static void requireNothingLostByDrop(Catalog catalog, CollectionState state) {
-    DropAfterBackup.Mark backedUp = state.backedUp();
-    boolean hasDrafts = !catalog.draftsOf(state.spec().name()).isEmpty(); // No restore takes those.
-    if (backedUp != null
-        && (backedUp.contents() != DropAfterBackup.contentsOf(state) || hasDrafts)
-        && catalog.directory().cells().isPresent()) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT,
-          ("%1$s has drafts or has changed since a backup of it alone, so a move to another cell would lose"
-                  + " changes. If you are moving it, run that backup again with --drop. If it is"
-                  + " spoiled or unwanted, leave the backup as it is and run `tidemark drop %1$s"
-                  + " --discard-changes`, or send {\"discard_changes\": true}")
-              .formatted(state.spec().name()));
-    }
   }
 }

@@ -1,12 +1,12 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.catalog.collection.Alterations;
+import dev.tidemark.core.catalog.collection.BackupMark;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Counters;
 import dev.tidemark.core.catalog.collection.Draft;
-import dev.tidemark.core.catalog.collection.DropAfterBackup;
 import dev.tidemark.core.catalog.collection.FlushRules;
 import dev.tidemark.core.catalog.collection.Followed;
 import dev.tidemark.core.catalog.collection.FurthestPositions;
@@ -69,7 +69,7 @@ public final class CollectionEdit {
   private Tail tail;
   private long ageOffset;
   private @Nullable FurthestPositions furthest;
-  private DropAfterBackup.@Nullable Mark backedUp;
+  private @Nullable BackupMark backedUp;
 
   public CollectionEdit(CollectionState state) {
     before = state;
@@ -140,7 +140,7 @@ public final class CollectionEdit {
     ageOffset = epochs;
   }
 
-  void backedUp(DropAfterBackup.Mark latest) {
+  void backedUp(BackupMark latest) {
     backedUp = latest.after(backedUp);
   }
 

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,14 @@ public final class FileUse {
     String owner = DraftName.owner(name);
     return Stream.concat(Stream.of(owner), catalog.draftsOf(owner).stream())
         .flatMap(each -> catalog.collection(each).stream())
+        .toList();
+  }
+
+  /** The {@link #kin}, and what drops have left of collections of that name. */
+  public static List<CollectionState> users(Catalog catalog, String name) {
+    return Stream.concat(
+            kin(catalog, name).stream(),
+            catalog.dropped(DraftName.owner(name)).stream().map(DroppedCollection::state))
         .toList();
   }
 
@@ -57,7 +66,8 @@ public final class FileUse {
                 makers.add(name.collectionId());
               });
     }
-    List<CollectionState> all = List.copyOf(catalog.collections());
+    var all = new ArrayList<>(catalog.collections());
+    catalog.dropped().forEach(each -> all.add(each.state()));
     return () -> {
       for (CollectionState state : all) {
         boolean borrows = state.draft() != null || state.newestSpec().edition() > 0;

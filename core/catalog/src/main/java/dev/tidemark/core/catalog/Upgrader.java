@@ -57,7 +57,7 @@ public final class Upgrader {
           catalog.checkpoint(r, sealedRows(r.collection()));
 
       // Dropped collections were not remembered.
-      case CatalogRecord.Dropped(String name) when format < 4 -> catalog.remove(name);
+      case CatalogRecord.Dropped(String name, _) when format < 4 -> catalog.remove(name);
       // Writes were not counted as usage.
       case CatalogRecord.Saved r when format < 5 -> catalog.save(r);
       case CatalogRecord.OfCollection r when format < 5 -> replayBeforeFormat5(r);

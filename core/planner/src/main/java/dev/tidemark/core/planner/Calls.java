@@ -1,12 +1,10 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.calls.CallCharge;
 import dev.tidemark.core.catalog.calls.CallRules;
 import dev.tidemark.core.catalog.calls.Fences;
 import dev.tidemark.core.catalog.collection.CollectionState;
-import dev.tidemark.core.catalog.collection.DropAfterBackup;
 import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
@@ -140,7 +138,7 @@ final class Calls {
         answerRepeat(guarded.call(), reply, afterEffect);
       } else {
         if (guarded.call() instanceof Call.Drop drop) {
-          requireDroppable(drop);
+          drafts.requireRightToDiscard(drop);
           requireNoWriteSince(guarded.token(), drop.collection());
         }
         CatalogRecord.Called receipt = CallRules.receipt(planner.catalog(), guarded);
@@ -168,19 +166,19 @@ final class Calls {
       if (guarded.call() instanceof Call.Drop drop
           && fresh != null
           && refusal.code() == ErrorCode.STALE_TOKEN) {
-        requireDroppable(drop);
+        drafts.requireRightToDiscard(drop);
         requireNoWriteSince(fresh, drop.collection());
       }
       throw refusal;
     }
   }
 
-  private void requireDroppable(Call.Drop drop) {
-    drafts.requireRightToDiscard(drop);
-    if (!drop.discards()) {
-      ChangeRules.requireNothingLostByDrop(
-          planner.catalog(), runtimes.get(drop.collection()).state());
-    }
+  private CollectionStatus drop(Call.Drop call) {
+    CollectionRuntime runtime = runtimes.get(call.collection());
+    return drafts
+        .checkpoints()
+        .ofDropped()
+        .drop(runtime, call.discards(), keptUntil -> lifecycle.drop(runtime, keptUntil));
   }
 
   /** See {@link DropGuard}. */
@@ -454,7 +452,7 @@ final class Calls {
           statuses.status(lifecycle.setIndex(toRedefine(c.collection()), c.field(), c.settings()));
       case Call.AddField c -> statuses.status(lifecycle.addField(toRedefine(c.collection()), c));
       case Call.CompactAll c -> statuses.status(lifecycle.compactAll(runtimes.get(c.collection())));
-      case Call.Drop c -> lifecycle.drop(runtimes.get(c.collection()));
+      case Call.Drop c -> drop(c);
 
       case Call.Describe c -> runtimes.get(c.collection()).compaction().rules();
       case Call.Locate c ->
@@ -467,17 +465,9 @@ final class Calls {
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
-      case Call.BackedUp c -> {
-        runtimes
-            .find(c.collection())
-            .filter(it -> it.state().spec().id() == c.id())
-            .ifPresent(
-                it ->
-                    it.replicas()
-                        .record(
-                            new CatalogRecord.BackedUp(
-                                c.collection(),
-                                new DropAfterBackup.Mark(c.contents(), c.location()))));
+      case Call.ListDropped c -> drafts.checkpoints().ofDropped().list(c.collection());
+      case Call.DiscardDropped c -> {
+        drafts.checkpoints().ofDropped().discard(c.collection(), c.ids());
         yield true;
       }
       case Call.HoldFiles c -> {

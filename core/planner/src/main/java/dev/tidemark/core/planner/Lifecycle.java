@@ -195,11 +195,16 @@ final class Lifecycle {
     return runtime;
   }
 
-  /** Returns the collection's last status. */
+  /** Keeps nothing of it. */
   CollectionStatus drop(CollectionRuntime runtime) {
+    return drop(runtime, 0);
+  }
+
+  /** Returns the collection's last status. See {@link CatalogRecord.Dropped}. */
+  CollectionStatus drop(CollectionRuntime runtime, long keptUntil) {
     planner.catalog().draftsOf(runtime.name()).forEach(draft -> drop(runtimes.get(draft)));
     CollectionStatus last = statuses.status(runtime);
-    runtime.replicas().record(new CatalogRecord.Dropped(runtime.name()));
+    runtime.replicas().record(new CatalogRecord.Dropped(runtime.name(), keptUntil));
     sessions.dropped(runtime);
     runtimes.remove(runtime);
     allocator.forget(runtime);

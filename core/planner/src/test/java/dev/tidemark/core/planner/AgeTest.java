@@ -45,7 +45,8 @@ class AgeTest implements Planner.Io {
                 skippedEpochs,
                 Provenance.NONE,
                 1,
-                UsageTotals.Image.EMPTY));
+                UsageTotals.Image.EMPTY,
+                List.of()));
     for (int i = 0; i < EPOCHS; i++) {
       catalog.replay(new CatalogRecord.EpochStarted());
     }

@@ -8,16 +8,11 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Receipts;
-import dev.tidemark.core.catalog.collection.CollectionState;
-import dev.tidemark.core.catalog.collection.DropAfterBackup;
-import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FeatureLevels;
-import dev.tidemark.model.Field;
-import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
@@ -445,94 +440,6 @@ class MovedNameTest {
 
     assertThatThrownBy(() -> service.bind(SHOP, "west"))
         .hasMessageContainingAll("is in use in cell east", "do not drop it yet");
-  }
-
-  @Test
-  void aDropThatWouldLoseWritesSinceTheBackupMustSaySo() {
-    recreateIn("east");
-    writePlainly("backed up");
-    noteBackup(service.cell("east"));
-    writePlainly("later");
-    service.failOver("east");
-    Rig east = service.cell("east");
-
-    assertThatThrownBy(() -> drop(east, false)).hasMessageContaining("--discard-changes");
-    drop(east, true);
-    recreateIn("east");
-    writePlainly("of its namesake");
-    drop(east, false);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soMustOneThatWouldLoseACheckpointOrAField(boolean checkpoint) {
-    recreateIn("east");
-    Rig east = service.cell("east");
-    writePlainly("backed up");
-    noteBackup(east);
-    Call<?> change =
-        checkpoint
-            ? new Call.SetCheckpoint(SHOP, "good", true)
-            : new Call.AddField(SHOP, Field.of("price", FieldType.LONG), null);
-    east.call(new Call.Guarded<>(change, "change", east.log.token()), PATIENCE_MS);
-
-    assertThat(refusalOf(() -> drop(east, false)))
-        .as("a drop of what the backup lacks")
-        .isEqualTo(ErrorCode.CONFLICT);
-    noteBackup(east);
-    service.failOver("east");
-    drop(service.cell("east"), false);
-  }
-
-  @Test
-  void aDropNeedNotIfTheBackupHasThemOrThereIsNoOtherCell() {
-    recreateIn("east");
-    noteBackup(service.cell("east"));
-    writePlainly("later");
-    noteBackup(service.cell("east"));
-    drop(service.cell("east"), false);
-
-    var alone = new Rig();
-    alone.addNodes(1, 100 * Rig.MB);
-    alone.create(SHOP, 1, 1);
-    noteBackup(alone);
-    alone.call(Call.Submit.of(alone.state(SHOP).spec(), List.of(), alone.seal(SHOP, 1_000), false));
-    drop(alone, false);
-  }
-
-  @Test
-  void aBackupToAnotherPlaceDoesNotMakeTheDropSafe() {
-    recreateIn("east");
-    Rig east = service.cell("east");
-    noteBackup(east, 1);
-    noteBackup(east, 3);
-    writePlainly("later");
-    noteBackup(east, 3);
-
-    assertThatThrownBy(() -> drop(east, false)).hasMessageContaining("--drop");
-  }
-
-  private static void noteBackup(Rig cell) {
-    noteBackup(cell, 1);
-  }
-
-  private static void noteBackup(Rig cell, long location) {
-    CollectionState state = cell.state(SHOP);
-    cell.call(
-        new Call.BackedUp(
-            SHOP, state.spec().id(), DropAfterBackup.contentsOf(Restore.essence(state)), location));
-  }
-
-  private void drop(Rig cell, boolean discards) {
-    var drop = new Call.Drop(SHOP, true, discards);
-    String key = "drop-" + ++numbers;
-    WriteToken token =
-        catchThrowableOfType(
-                TidemarkException.class,
-                () -> cell.call(new Call.Guarded<>(drop, key, WriteToken.NONE), PATIENCE_MS))
-            .freshToken();
-    cell.call(new Call.Guarded<>(drop, key, token == null ? cell.log.token() : token), PATIENCE_MS);
-    assertThat(cell.log.collection(SHOP)).isEmpty();
   }
 
   private void upgradeFromLevel1(String cell) {

@@ -153,7 +153,7 @@ public sealed interface Call<R> {
    * Answers with the collection's last status, and a repeat with an empty one.
    *
    * @param mayRedefine whether the caller may discard a draft with other shards, fields or indexes
-   * @param discards whether it gives up the writes since the collection was {@link BackedUp}
+   * @param discards whether to keep no checkpoint of it, in a service with cells
    */
   record Drop(String collection, boolean mayRedefine, boolean discards)
       implements OnCollection, About {
@@ -742,9 +742,29 @@ public sealed interface Call<R> {
     }
   }
 
-  /** Says that a backup of this collection alone is complete. */
-  record BackedUp(String collection, long id, long contents, long location)
-      implements Call<Boolean> {
+  /** The checkpoints that drops have left of this name, or of all if that is null. */
+  record ListDropped(@Nullable String collection) implements Call<DroppedList> {
+    @Override
+    public Class<DroppedList> replyType() {
+      return DroppedList.class;
+    }
+  }
+
+  /** The answer to {@link ListDropped}. */
+  record DroppedList(List<Entry> entries) {
+    /**
+     * One dropped collection.
+     *
+     * @param saved its newest write
+     * @param bytes of its files in the store
+     * @param contents a digest of all that users gave it
+     */
+    public record Entry(
+        long id, String collection, long saved, long bytes, long expiresInMs, long contents) {}
+  }
+
+  /** Deletes those of them that have these ids. */
+  record DiscardDropped(String collection, List<Long> ids) implements Call<Boolean> {
     @Override
     public Class<Boolean> replyType() {
       return Boolean.class;

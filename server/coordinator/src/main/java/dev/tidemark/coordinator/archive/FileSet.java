@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.DroppedCollection;
 import dev.tidemark.core.catalog.RestoreLease;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -15,7 +16,10 @@ record FileSet(long[] sortedHashes) {
   static FileSet usedBy(CatalogImage image) {
     return new FileSet(
         Stream.concat(
-                image.collections().stream().flatMap(state -> state.files().stream()),
+                Stream.concat(
+                        image.collections().stream(),
+                        image.dropped().stream().map(DroppedCollection::state))
+                    .flatMap(state -> state.files().stream()),
                 RestoreLease.idsIn(image).map(id -> id + "/"))
             .mapToLong(String::hashCode)
             .sorted()

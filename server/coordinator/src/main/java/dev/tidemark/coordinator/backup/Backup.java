@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,45 @@ public final class Backup {
       long unixTimeMs,
       LongConsumer progress)
       throws IOException {
+    return take(catalog, catalog::image, store, to, only, unixTimeMs, progress);
+  }
+
+  /** The same, of the checkpoint that the drop of the collection with this name and id has left. */
+  public static Manifest takeDropped(
+      LiveCatalog catalog,
+      ObjectStore store,
+      BackupLocation to,
+      String name,
+      long id,
+      long unixTimeMs,
+      LongConsumer progress)
+      throws IOException {
+    return take(
+        catalog, () -> asDropped(catalog.image(), name, id), store, to, name, unixTimeMs, progress);
+  }
+
+  private static CatalogImage asDropped(CatalogImage live, String name, long id) {
+    return live.dropped().stream()
+        .filter(each -> each.id() == id && each.name().equals(name))
+        .findAny()
+        .map(each -> live.cut(List.of(each.state()), live.receipts()))
+        .orElseThrow(
+            () ->
+                new TidemarkException(
+                    ErrorCode.NOT_FOUND,
+                    "these coordinators keep no dropped collection %s with id %d. `tidemark dropped` lists those that they keep"
+                        .formatted(name, id)));
+  }
+
+  private static Manifest take(
+      LiveCatalog catalog,
+      Supplier<CatalogImage> images,
+      ObjectStore store,
+      BackupLocation to,
+      @Nullable String only,
+      long unixTimeMs,
+      LongConsumer progress)
+      throws IOException {
     try (var _ = BackupUpdate.lock(to)) {
       var update = new BackupUpdate(to);
       if (update.previous().filter(it -> !Objects.equals(it.only(), only)).isPresent()) {
@@ -96,7 +136,7 @@ public final class Backup {
       }
       Coordinators coordinators = catalog.coordinators();
       long cluster = coordinators.group();
-      CatalogImage first = catalog.image();
+      CatalogImage first = images.get();
       if (update.previous().filter(it -> !it.isContinuedBy(first, cluster)).isPresent()) {
         throw new TidemarkException(
             ErrorCode.CONFLICT,
@@ -104,7 +144,7 @@ public final class Backup {
                 + " holds the backup of another cluster, or one with changes that this cluster may have lost, which this would erase. Back up to another location");
       }
       requireStoreOf(new StoreId(cluster, first.provenance().store()), store);
-      CatalogImage copied = new Backup(store, update, only, progress).copy(catalog, first);
+      CatalogImage copied = new Backup(store, update, only, progress).copy(catalog, images, first);
       var manifest =
           new Manifest(copied, unixTimeMs, cluster, coordinators.addresses(), Map.of(), only);
       update.commit(manifest);
@@ -128,10 +168,11 @@ public final class Backup {
     }
   }
 
-  private CatalogImage copy(LiveCatalog catalog, CatalogImage first) throws IOException {
+  private CatalogImage copy(LiveCatalog catalog, Supplier<CatalogImage> images, CatalogImage first)
+      throws IOException {
     Set<StoredObject> gone = Set.of();
     for (int pass = 0; pass < MAX_PASSES; pass++) {
-      CatalogImage image = pass == 0 ? first : catalog.image();
+      CatalogImage image = pass == 0 ? first : images.get();
       Collection<List<CollectionState>> all = families(image);
       requireNoNamesake(all);
       List<List<CollectionState>> left =

@@ -2,7 +2,6 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.model.FileName;
-import dev.tidemark.model.Sha256;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.BucketVolume;
 import dev.tidemark.store.LostObjectException;
@@ -11,12 +10,10 @@ import dev.tidemark.store.Volume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * A backup in a directory or a bucket: a manifest, and a file for each object. Either can be copied
@@ -27,7 +24,6 @@ import java.util.UUID;
  */
 public record BackupLocation(Volume volume) implements RestoreSource, Closeable {
   private static final String MANIFEST = "manifest";
-  private static final String ID = "id";
   static final String MANIFESTS = "manifests/";
   static final String OBJECTS = "objects/";
   static final String SPARES = "spares/";
@@ -124,26 +120,6 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
     } catch (LostObjectException _) {
       transfer.completeFrom(volume.sourceOf(spareKey(object), object));
     }
-  }
-
-  /**
-   * Tells it from other locations, and is never 0. One path can mean another directory on each
-   * machine, so a backup is also given a random id ({@code BackupLocationTest}).
-   */
-  long identity() throws IOException {
-    if (!has(ID)) {
-      volume.put(ID, file -> Files.writeString(file, UUID.randomUUID() + "\n"));
-    }
-    return (hash() ^ Sha256.first64Bits(read(ID))) | 1;
-  }
-
-  /** Of its path, or of its server, bucket and prefix. */
-  long hash() {
-    String whole =
-        volume instanceof BucketVolume bucket
-            ? bucket.address()
-            : Path.of(volume.toString()).toAbsolutePath().normalize().toString();
-    return Sha256.first64Bits(whole.getBytes(StandardCharsets.UTF_8));
   }
 
   @Override

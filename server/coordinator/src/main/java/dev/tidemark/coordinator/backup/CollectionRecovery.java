@@ -52,24 +52,34 @@ public record CollectionRecovery(
    * Returns the collection's new id, once the catalog has it.
    *
    * @param image that {@code saved} is of, as it was at the Unix time {@code takenAtMs}
+   * @param discards whether to give up the later changes that a drop has kept
    */
-  public long restore(SavedCollection saved, String name, CatalogImage image, long takenAtMs)
+  public long restore(
+      SavedCollection saved, String name, CatalogImage image, long takenAtMs, boolean discards)
       throws IOException {
     try (var _ = source instanceof StoreSource archive ? archive.hold(saved.objects()) : null) {
-      return checkAndCopy(saved, name, image, takenAtMs);
+      return checkAndCopy(saved, name, image, takenAtMs, discards);
     }
   }
 
-  private long checkAndCopy(SavedCollection saved, String name, CatalogImage image, long takenAtMs)
+  private long checkAndCopy(
+      SavedCollection saved, String name, CatalogImage image, long takenAtMs, boolean discards)
       throws IOException {
-    long mark = catalog.image().provenance().store();
+    CatalogImage live = catalog.image();
+    long mark = live.provenance().store();
     Recovery.requireOwn(catalog, store, new StoreId(catalog.coordinators().group(), mark));
     catalog.upload(new RestoreStep.Check(name, saved), RemoteCatalog.PATIENCE);
+    // With the checkpoints that the caller may have left out on purpose.
+    SavedCollection whole = SavedCollection.of(image, saved.name()).orElseThrow();
+    var move = new MoveCheck(catalog, live, image, whole.state(), discards);
+    move.requireNothingLost();
     Collection<List<StoredObject>> files =
         saved.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
     source.requireUndamaged(Transfers.run(files, this::isWhole));
 
     RestoreStep.Progress lease = catalog.take(new RestoreStep.Begin(name));
+    move.requireNothingLost(); // Only now has the name left its cell, which may just have dropped
+    // it.
     var names = new HashMap<String, String>();
     String run = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     SavedCollection renamed =
@@ -91,6 +101,7 @@ public record CollectionRecovery(
           .forEach(each -> inherit(name, lease.id(), each));
     }
     commit(renamed);
+    move.finish();
     return lease.id();
   }
 

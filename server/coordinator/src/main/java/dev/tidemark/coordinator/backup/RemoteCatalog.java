@@ -6,8 +6,6 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.collection.CollectionState;
-import dev.tidemark.core.catalog.collection.DropAfterBackup;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Coordinators;
@@ -19,7 +17,6 @@ import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -35,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches the leading coordinator from an operator's command, across failovers. */
 public final class RemoteCatalog implements LiveCatalog {
@@ -60,8 +58,11 @@ public final class RemoteCatalog implements LiveCatalog {
 
   public static final Method<Drop, Boolean> DROP = Method.of(97, Drop.class, Boolean.class);
 
-  public static final Method<Call.BackedUp, Boolean> BACKED_UP =
-      Method.of(103, Call.BackedUp.class, Boolean.class);
+  public static final Method<Call.ListDropped, Call.DroppedList> LIST_DROPPED =
+      Method.of(120, Call.ListDropped.class, Call.DroppedList.class);
+
+  public static final Method<Call.DiscardDropped, Boolean> DISCARD_DROPPED =
+      Method.of(121, Call.DiscardDropped.class, Boolean.class);
 
   /** One attempt to drop a collection, as in {@link Call.Guarded}. */
   public record Drop(String collection, String key, WriteToken token) {}
@@ -140,20 +141,21 @@ public final class RemoteCatalog implements LiveCatalog {
     patiently(() -> upload(leader(), IMPORT, packed));
   }
 
-  /** After a backup of one collection, has a drop refused that would lose later writes. */
-  public void backedUp(Manifest backup, BackupLocation at) throws IOException {
-
-    for (CollectionState state : backup.catalog().collections()) {
-      if (state.spec().name().equals(backup.only())) {
-        var call =
-            new Call.BackedUp(
-                state.spec().name(),
-                state.spec().id(),
-                DropAfterBackup.contentsOf(state),
-                at.identity());
-        patiently(() -> ask(leader(), BACKED_UP, call));
+  /** Answers {@link Call.ListDropped}. A leader of the release before keeps none. */
+  public List<Call.DroppedList.Entry> dropped(@Nullable String collection) {
+    try {
+      return patiently(() -> ask(leader(), LIST_DROPPED, new Call.ListDropped(collection)))
+          .entries();
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.METHOD_NOT_ALLOWED) {
+        throw e;
       }
+      return List.of();
     }
+  }
+
+  public void discardDropped(String collection, List<Long> ids) {
+    patiently(() -> ask(leader(), DISCARD_DROPPED, new Call.DiscardDropped(collection, ids)));
   }
 
   void drop(Drop attempt) {

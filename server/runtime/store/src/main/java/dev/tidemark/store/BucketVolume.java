@@ -98,11 +98,6 @@ public final class BucketVolume implements Volume {
     backend.close();
   }
 
-  /** With its server, since a mirror can have the same bucket and prefix. */
-  public String address() {
-    return location.endpoint() == null ? toString() : this + "?endpoint=" + location.endpoint();
-  }
-
   @Override
   public String toString() {
     return "s3://" + location.bucket() + "/" + location.prefix();

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources the position of each stream, as of the newest saved seal
  * @param ageOffset see {@code Catalog.ageOf}
  * @param furthest to be read by {@link FurthestPositions#of}
- * @param backedUp null unless it has been backed up by itself
+ * @param backedUp null unless 0.6.0 backed it up by itself
  */
 public record CollectionState(
     CollectionSpec spec,
@@ -52,7 +52,7 @@ public record CollectionState(
     Tail tail,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageOffset,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FurthestPositions furthest,
-    @JsonInclude(JsonInclude.Include.NON_NULL) DropAfterBackup.@Nullable Mark backedUp) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupMark backedUp) {
 
   public CollectionState {
     sources = Objects.requireNonNullElse(sources, Map.of());
@@ -79,6 +79,31 @@ public record CollectionState(
   @JsonIgnore
   public boolean isAsleep() {
     return spec.onDemand() && placement.following().isEmpty();
+  }
+
+  /**
+   * Its rows alone: current, its tail, the waiting changes that cannot be made again, and
+   * checkpoints. All else can be planned again, but for where its copies were split.
+   */
+  public CollectionState essence() {
+    return new CollectionState(
+        spec,
+        draft == null
+            ? new Placement(placement.asked(spec.copies()), List.of(), List.of(), List.of())
+            : Placement.NONE,
+        0,
+        current,
+        null,
+        List.of(),
+        SavedRows.unserved(this),
+        counters,
+        checkpoints,
+        draft,
+        sources,
+        tail,
+        ageOffset,
+        furthest,
+        backedUp);
   }
 
   /** Current with the part of the tail that is in service. */

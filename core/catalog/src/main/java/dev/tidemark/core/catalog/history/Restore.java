@@ -5,7 +5,6 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Counters;
 import dev.tidemark.core.catalog.collection.Placement;
-import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.FeatureLevels;
@@ -39,30 +38,9 @@ public final class Restore {
     return unixTimeMs * NUMBERS_PER_MS;
   }
 
-  /**
-   * A collection's rows alone: current, its tail, the waiting changes that cannot be made again,
-   * and checkpoints. All else can be planned again, but for where its copies were split.
-   */
+  /** See {@link CollectionState#essence}. */
   public static CollectionState essence(CollectionState state) {
-
-    return new CollectionState(
-        state.spec(),
-        state.draft() == null
-            ? serving(state.placement().asked(state.spec().copies()))
-            : Placement.NONE,
-        0,
-        state.current(),
-        null,
-        List.of(),
-        SavedRows.unserved(state),
-        state.counters(),
-        state.checkpoints(),
-        state.draft(),
-        state.sources(),
-        state.tail(),
-        state.ageOffset(),
-        state.furthest(),
-        state.backedUp());
+    return state.essence();
   }
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
@@ -148,7 +126,8 @@ public final class Restore {
         backup.skippedEpochs() + base - backup.uploadEpoch(),
         live.provenance().restoredFrom(backup.provenance()),
         live.level(),
-        backup.usage());
+        backup.usage(),
+        backup.dropped());
   }
 
   static CollectionState renumbered(

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.SavedRows;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.model.DefinitionParts;
 import dev.tidemark.model.Piece;
 import java.util.ArrayList;
@@ -143,6 +144,20 @@ final class CheckpointLedger {
       before = rows;
     }
     return new Account(checkpoints, lines, bytes, logged);
+  }
+
+  /** The heap that a dropped collection takes with its checkpoints. */
+  static long ofDropped(CollectionState state) {
+    var rows = new SavedRows(state.newestSpec(), 0, state.current().pieces(), state.sources());
+    long bytes = ofPieces(rows.pieces(), List.of()) + ofSettings(rows, null);
+    for (Waiting change : state.waiting()) {
+      bytes += OBJECT_BYTES * change.objects().size();
+      bytes += change.added().stream().mapToLong(each -> each.content().loggedBytes()).sum();
+    }
+    for (Checkpoint each : state.checkpoints()) {
+      bytes += ofPieces(each.rows().pieces(), rows.pieces()) + ofSettings(each.rows(), rows);
+    }
+    return bytes + state.tail().log().heapBytes();
   }
 
   private static long ofPieces(List<Piece> pieces, List<Piece> before) {

@@ -27,11 +27,22 @@ public final class Checkpoints {
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final CheckpointLedger ledger;
+  private final DroppedCheckpoints ofDropped;
 
   Checkpoints(PlannerState planner, Runtimes runtimes) {
     this.planner = planner;
     this.runtimes = runtimes;
     this.ledger = new CheckpointLedger(planner.catalog(), planner.settings().checkpointBytes());
+    this.ofDropped = new DroppedCheckpoints(planner);
+  }
+
+  public DroppedCheckpoints ofDropped() {
+    return ofDropped;
+  }
+
+  /** How long an automatic checkpoint lasts. The present epoch may be nearly over. */
+  static long epochsKept(PlannerState planner) {
+    return Math.ceilDiv(AUTOMATIC_MS, planner.settings().epochMs()) + 1;
   }
 
   void set(CollectionRuntime runtime, String name, boolean kept) {
@@ -120,10 +131,7 @@ public final class Checkpoints {
                 ? runtimes.get(published.draft()).replicas()
                 : null);
     long change = Math.max(above, runtime.state().counters().change()) + 1;
-    long expiresAt =
-        planner.catalog().uploadEpoch()
-            + Math.ceilDiv(AUTOMATIC_MS, planner.settings().epochMs())
-            + 1;
+    long expiresAt = planner.catalog().uploadEpoch() + epochsKept(planner);
     String name = unusedName(runtime.state(), "before-" + change);
     requireRoomForAutomatic(runtime.state(), name, target);
     requireRoomForTail(runtime);
@@ -258,6 +266,7 @@ public final class Checkpoints {
 
   /** To be called as each upload epoch begins. */
   public void expire() {
+    ofDropped.expire();
     ledger.forgetDropped();
     for (String name : ledger.collections()) {
       CollectionRuntime runtime = runtimes.get(name);

@@ -52,6 +52,11 @@ public record PlannerSettings(
     return checkpointBytes / 2;
   }
 
+  /** How much of a coordinator's heap the checkpoints of dropped collections may take. */
+  public long droppedBytes() {
+    return checkpointBytes / 2;
+  }
+
   /** How much of a coordinator's heap all tails may take. */
   public long tailBytes() {
     return Math.min(checkpointBytes / 2, MAX_TAIL_BYTES);

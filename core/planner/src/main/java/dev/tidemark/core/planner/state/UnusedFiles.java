@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.state;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.DroppedCollection;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.Call;
@@ -58,14 +59,22 @@ public final class UnusedFiles {
     while (!changed.isEmpty() && now - changed.firstEntry().getValue().at() >= PERIOD_MS) {
       Map.Entry<ReplicaSet, Since> oldest = changed.pollFirstEntry();
       Since since = oldest.getValue();
-      List<CollectionState> kin = FileUse.kin(catalog, oldest.getKey().name());
-      adviser.ask(
-          () -> unused(since, kin),
-          files -> found.addAll(Objects.requireNonNullElse(files, Set.<String>of())));
+      List<CollectionState> kin = FileUse.users(catalog, oldest.getKey().name());
+      find(() -> unused(since, kin));
     }
     List<String> garbage = found;
     found = new ArrayList<>();
     return garbage;
+  }
+
+  /** To be called once the catalog has given it up. It shared no file with any collection. */
+  public void release(DroppedCollection dropped) {
+    find(dropped.state()::files);
+  }
+
+  private void find(Supplier<Set<String>> unused) {
+    adviser.ask(
+        unused::get, files -> found.addAll(Objects.requireNonNullElse(files, Set.<String>of())));
   }
 
   private static Set<String> unused(Since since, List<CollectionState> kin) {
