@@ -678,9 +678,12 @@ paths:
         The collection's later rows, patches and deletes apply without their `_if`, unless the
         collection ignored them or the draft has a later revision. Its deletes by filter run again
         on the draft's rows, but a draft from `current` with no writes of its own deletes just the
-        rows that the collection did. The revisions of deleted rows are carried over too, unless the
-        row was deleted before the draft began and the draft's own writes left a row or revision of
-        that id.
+        rows that the collection did.
+
+        Before those, a draft that began empty takes the revisions that the collection had then, of
+        rows and of deleted rows. Its row without a revision takes the collection's. Its row or delete
+        with a lower one gives way to the collection's row or delete. With the same or a higher one
+        it stays. A row that it lacks is deleted, and keeps its revision as any deleted row does.
 
         It gets 409 if, since the draft began, the collection had any of these:
 
@@ -2815,12 +2818,19 @@ components:
             Drop what the collection acknowledged after the draft began.
 
             A draft that follows keeps the fields and index settings that it has taken, and if it is
-            from `current`, the writes too. The revisions of rows that were deleted before the draft
-            began stay, unless the store has lost the collection's files.
+            from `current`, the writes too. The revisions from before the draft began stay, unless
+            the store has lost the collection's files.
 
             A draft from `current` that a write has blocked stops following for good, even if this
             publish is refused. It keeps all its own writes, and the collection's up to some point
             before that write, with the stream positions of that point.
+          type: boolean
+        discard_revisions:
+          description: >-
+            Leave out the revisions that the collection had when the draft began. The draft's own stay,
+            and so do those that the collection's later writes name or its later deletes leave, unless
+            `discard_changes` drops those writes. A draft from `current` gets 409, since its rows have
+            the revisions themselves.
           type: boolean
       examples: [{expect_saved: 41}]
     Published:

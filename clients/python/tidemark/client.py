@@ -164,14 +164,23 @@ class Tidemark:
         return drafts
 
     def publish(
-        self, collection: str, draft: str, discard_changes: bool = False, **conditions: Any
+        self,
+        collection: str,
+        draft: str,
+        discard_changes: bool = False,
+        *,
+        discard_revisions: bool = False,
+        **conditions: Any,
     ) -> Json:
         """
         Replaces the collection's rows and definition by a draft's. What it has acknowledged since
-        the draft began is carried over, unless `discard_changes` drops it. The conditions are
-        `expect_saved` and `min_rows_share`.
+        the draft began is carried over, unless `discard_changes` drops it. So are its rows'
+        revisions, unless `discard_revisions` drops those. The conditions are `expect_saved` and
+        `min_rows_share`.
         """
         body = {"discard_changes": discard_changes, **conditions}
+        if discard_revisions:  # An earlier release refuses the key.
+            body["discard_revisions"] = True
         return self.call("POST", _path(collection, "drafts", draft, "publish"), body)
 
     def checkpoint(self, collection: str, name: str) -> Json:

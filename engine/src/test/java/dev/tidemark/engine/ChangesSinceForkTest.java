@@ -72,8 +72,8 @@ abstract class ChangesSinceForkTest extends EditingTest {
     carried();
   }
 
-  void layTombstones() throws IOException {
-    convert((rows, outputs) -> rows.tombstones(earlier, draft, after, outputs));
+  void layRevisions() throws IOException {
+    convert((rows, outputs) -> rows.revisions(earlier, draft, true, outputs));
   }
 
   void writeToDraft(String... lines) throws IOException {

@@ -51,7 +51,7 @@ class ExpiryBesideDraftsTest extends ChangesSinceForkTest {
     inEpoch(11 + DAY_EPOCHS);
     beginDraft(false);
     follow("{'id':'a','_revision':1}");
-    layTombstones();
+    layRevisions();
     carry();
     assertThat(inDraft()).containsExactly("a {}");
   }
@@ -62,7 +62,7 @@ class ExpiryBesideDraftsTest extends ChangesSinceForkTest {
     beginDraft(false);
     follow("{'id':'a','rev':1}");
     inEpoch(11 + DAY_EPOCHS);
-    layTombstones();
+    layRevisions();
     carry();
     writeToDraft("{'id':'a','_revision':5,'rev':2}");
     assertThat(inDraft()).containsExactly("a {'rev':1}");

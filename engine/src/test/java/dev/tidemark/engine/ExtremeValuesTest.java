@@ -102,7 +102,7 @@ class ExtremeValuesTest extends ChangesSinceForkTest {
     flush(deletes());
     compactAll();
     beginDraft(false);
-    layTombstones();
+    layRevisions();
 
     write(extremes(""));
     writeToDraft(extremes(""));

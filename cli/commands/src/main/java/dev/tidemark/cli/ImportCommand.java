@@ -100,7 +100,7 @@ final class ImportCommand implements Callable<Integer> {
     if (replace ? DraftName.isDraft(collection) : publishing.areGiven()) {
       throw new ParameterException(
           output.spec.commandLine(),
-          "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
+          "--replace takes a collection and no draft, and --min-rows-share, --discard-changes and --discard-revisions need it");
     }
     if (read.keepsOtherFields()
         && !cleared.isEmpty()

@@ -20,12 +20,18 @@ final class PublishOptions {
       description = "Drop what was written to the collection meanwhile. Default: keep it.")
   boolean discardChanges;
 
+  @Option(
+      names = "--discard-revisions",
+      description =
+          "Forget the revisions of the old rows, as when a feed's numbers start again. Default: keep them.")
+  boolean discardRevisions;
+
   boolean areGiven() {
-    return minRowsShare != null || discardChanges;
+    return minRowsShare != null || discardChanges || discardRevisions;
   }
 
   PublishRequest request(@Nullable Long expectSaved) {
-    return new PublishRequest(expectSaved, minRowsShare, discardChanges);
+    return new PublishRequest(expectSaved, minRowsShare, discardChanges, discardRevisions);
   }
 
   /** Says what a publish did, and how to undo it. */

@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param minRowsShare the least share of the collection's rows that the draft must have. The
  *     default is 0.9, and 0.5 for a collection of under 100 rows.
  * @param discardChanges whether to drop what the collection acknowledged after the draft began
+ * @param discardRevisions whether a draft that began empty goes without the revisions that the
+ *     collection had then
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record PublishRequest(
     @Nullable Long expectSaved,
     @Nullable Double minRowsShare,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean discardChanges) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean discardChanges,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean discardRevisions) {
   public static final PublishRequest DEFAULTS = new PublishRequest(null, null);
 
   public PublishRequest {
@@ -29,7 +32,17 @@ public record PublishRequest(
     this(expectSaved, minRowsShare, false);
   }
 
+  /** One that keeps the revisions. */
+  public PublishRequest(
+      @Nullable Long expectSaved, @Nullable Double minRowsShare, boolean discardChanges) {
+    this(expectSaved, minRowsShare, discardChanges, false);
+  }
+
+  public PublishRequest discardingRevisions() {
+    return new PublishRequest(expectSaved, minRowsShare, discardChanges, true);
+  }
+
   public PublishRequest discardingChanges() {
-    return new PublishRequest(expectSaved, minRowsShare, true);
+    return new PublishRequest(expectSaved, minRowsShare, true, discardRevisions);
   }
 }

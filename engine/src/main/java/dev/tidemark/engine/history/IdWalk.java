@@ -151,6 +151,17 @@ public final class IdWalk {
     return found;
   }
 
+  /** The same for each of some ids, which are in order. It asks the pieces' filters first. */
+  public static List<List<Entry>> entriesOfEach(
+      int shard, List<byte[]> ids, List<PieceRows> pieces) {
+    var walk = new IdWalk(shard, List.of(), PieceRows.having(shard, pieces));
+    walk.ids.addAll(ids);
+    ids.forEach(_ -> walk.entries.add(new ArrayList<>(1)));
+    walk.askTheLarge();
+    walk.entries.forEach(found -> found.sort(Entry.ORDER));
+    return walk.entries;
+  }
+
   /** Has it visit no id for the sake of a leading row that passes a test. Each is tested once. */
   public void passOver(Predicate<Entry> test) {
     needsNoVisit = test;

@@ -146,11 +146,6 @@ public final class RowHistory {
     return revision.settled(exists(), epoch);
   }
 
-  /** Whether the row exists, or its revision counts against a write from {@code epoch}. */
-  public boolean mattersFrom(long epoch) {
-    return exists() || revision.countsIn(epoch);
-  }
-
   public boolean wasDeletedBelow(long otherRevision) {
     return !exists() && revision.value() < otherRevision;
   }

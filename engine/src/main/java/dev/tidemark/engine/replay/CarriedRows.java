@@ -1,7 +1,6 @@
 package dev.tidemark.engine.replay;
 
 import dev.tidemark.api.Checks;
-import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.Engine;
@@ -28,7 +27,6 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -205,56 +203,18 @@ public final class CarriedRows {
   }
 
   /**
-   * The revisions of the collection's deleted rows, but for ids that the draft knows better. A row
-   * that was deleted after seal {@code after}, and is gone in the draft too, keeps the higher of
-   * the two.
+   * The revisions in the collection's {@code rows}, as {@link CarriedRevisions} lays them on the
+   * draft's.
+   *
+   * @param ofRows false if ids that have a row on either side are to be left out
    */
-  public void tombstones(
-      List<Piece> rows, List<Piece> draftRows, long after, SegmentBuilder.Outputs outputs)
+  public void revisions(
+      List<Piece> rows, List<Piece> draftRows, boolean ofRows, SegmentBuilder.Outputs outputs)
       throws IOException {
-    ShardSet shards = RowMerge.shardsOf(rows);
-    List<PieceRows> all = collection.open(rows, shards);
-    var marked = new ArrayList<>(all);
-    marked.removeIf(each -> !each.table().hasMarks());
-    var plain = new ArrayList<>(all);
-    plain.removeIf(each -> each.table().hasMarks());
-    var found = new ArrayList<SealedRow>();
-    var recent = new HashSet<String>();
-    walk(
-        shards,
-        marked,
-        plain,
-        walk -> {
-          SealedRow row = tombstone(walk);
-          if (row != null && walk.entries().getLast().seal() > after) {
-            recent.add(row.idText());
-          }
-          return row;
-        },
-        (row, _) -> found.add(row));
-    List<PieceRows> own =
-        found.isEmpty() ? List.of() : draft.open(draftRows, draftRules.spec().allShards());
-    var ownParser = new RowParser(draftRules.spec());
     RowConverter converter = converter(parser.spec(), outputs);
-    for (SealedRow row : found) {
-      List<Entry> entries =
-          IdWalk.entriesOf(ShardHash.shard(row.id(), draftRules.spec().shards()), row.id(), own);
-      var history = new RowHistory(entries, ownParser);
-      boolean later =
-          recent.contains(row.idText()) && history.wasDeletedBelow(row.mark().revision());
-      if (later || !history.mattersFrom(draftRules.age())) {
-        pass(row, converter);
-      }
-    }
+    new CarriedRevisions(collection, parser, draft, draftRules, number, began, ofRows)
+        .lay(rows, draftRows, converter);
     converter.finish();
-  }
-
-  private @Nullable SealedRow tombstone(IdWalk walk) {
-    var history = new RowHistory(walk.entries(), parser);
-    // One whose day is over may have passed to a row that the collection has written since.
-    return history.exists() || history.revision.value() == Edit.NO_REVISION
-        ? null
-        : row(walk, null, history.settled(Math.max(1, draftRules.age())));
   }
 
   private @Nullable SealedRow outcome(IdWalk walk, long after, boolean revisions)

@@ -279,7 +279,8 @@ final class ChangeBuilder implements AutoCloseable {
             outputs);
       }
       case MATCHES -> rows.matches(job.inputs(), carry.context(), outputs);
-      case TOMBSTONES -> rows.tombstones(job.inputs(), carry.context(), carry.after(), outputs);
+      case TOMBSTONES -> rows.revisions(job.inputs(), carry.context(), false, outputs);
+      case REVISIONS -> rows.revisions(job.inputs(), carry.context(), true, outputs);
     }
   }
 

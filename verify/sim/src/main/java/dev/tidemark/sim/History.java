@@ -71,8 +71,8 @@ final class History {
 
     @Nullable Map<Integer, Row> beneath;
 
-    /** Of a draft: the collection's deleted rows with a revision, and its edition, at the start. */
-    List<Row> tombstones = List.of();
+    /** Of a draft: the collection's outcomes with a revision, and its edition, at the start. */
+    List<Row> revised = List.of();
 
     long beganIn;
 
@@ -336,8 +336,8 @@ final class History {
     CollectionState owner = state(DraftName.owner(state.spec().name()));
     int shards = owner.newestSpec().shards();
     truth(state.spec()).beganIn = truth(owner.spec()).edition;
-    truth(state.spec()).tombstones =
-        truth(owner.spec()).latest.values().stream().filter(Row::isTombstone).toList();
+    truth(state.spec()).revised =
+        truth(owner.spec()).latest.values().stream().filter(row -> row.revision() > 0).toList();
     Collection<Row> rows = fromCurrent ? truth(owner.spec()).latest.values() : List.of();
     for (Waiting seal : state.waiting()) {
       int upTo =
@@ -395,8 +395,8 @@ final class History {
               .number();
       truth.seal(
           laidAs,
-          truth.tombstones.stream()
-              .filter(row -> Row.isUnknown(truth.latest.get(row.id())))
+          truth.revised.stream()
+              .flatMap(row -> row.laidOver(truth.latest.get(row.id())).stream())
               .toList());
     }
     var rows = new ArrayList<Row>();

@@ -79,9 +79,19 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
     return delete() && revision > 0;
   }
 
-  /** Whether an id with this outcome is as if it had never been written. */
-  static boolean isUnknown(@Nullable Row outcome) {
-    return outcome == null || (outcome.delete() && !outcome.isTombstone());
+  /**
+   * What a draft that began empty is given for this outcome in its collection, if it has {@code
+   * own} of the id. It follows the built-in engine's {@code CarriedRevisions}.
+   */
+  List<Row> laidOver(@Nullable Row own) {
+    if (revision <= (own == null ? 0 : own.revision)) {
+      return List.of();
+    } else if (own != null && own.revision > 0) {
+      return List.of(as(Mark.SETTLED, 0));
+    }
+    return own == null || own.delete()
+        ? List.of(new Row(id, count, Kind.DELETE, write, revision, Mark.SETTLED, 0))
+        : List.of(written(id, own.count, Kind.PATCH, ~write, revision));
   }
 
   boolean delete() {

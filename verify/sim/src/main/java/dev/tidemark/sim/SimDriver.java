@@ -121,7 +121,13 @@ final class SimDriver {
         case Action.Publish publish ->
             guarded(
                 new Call.Publish(
-                    owner, name, publish.expectSaved(), 0.0, publish.discardChanges(), true));
+                    owner,
+                    name,
+                    publish.expectSaved(),
+                    0.0,
+                    publish.discardChanges(),
+                    true,
+                    publish.discardRevisions()));
         case Action.Checkpoint(String kept) -> guarded(new Call.SetCheckpoint(name, kept, true));
         case Action.DeleteCheckpoint(String kept) ->
             guarded(new Call.SetCheckpoint(name, kept, false));

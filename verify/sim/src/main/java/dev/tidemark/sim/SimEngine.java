@@ -255,7 +255,8 @@ final class SimEngine {
 
   /** It follows the built-in engine's {@code CarriedRows}. The model has no delete by filter. */
   private List<Row> carried(Job.Convert job, Job.Carry carry) {
-    boolean tombstones = carry.kind() == Job.Carry.Kind.TOMBSTONES;
+    boolean tombstones =
+        carry.kind() == Job.Carry.Kind.TOMBSTONES || carry.kind() == Job.Carry.Kind.REVISIONS;
     CollectionSpec ofContext = tombstones ? job.rules().spec() : job.source();
     for (Piece piece : carry.context()) {
       if (fieldCounts.getOrDefault(piece.content().rows(), 0) > ofContext.fields().size()) {
@@ -271,8 +272,8 @@ final class SimEngine {
       Row outcome = writes.outcome();
       if (!tombstones) {
         rows.addAll(writes.effectiveAfter(other.outcomeThrough(carry.after()), carry.number()));
-      } else if (outcome != null && outcome.isTombstone() && Row.isUnknown(other.outcome())) {
-        rows.add(outcome.as(Row.Mark.SETTLED, carry.number()));
+      } else if (outcome != null) {
+        outcome.laidOver(other.outcome()).forEach(it -> rows.add(it.as(it.mark(), carry.number())));
       }
     }
     return rows;

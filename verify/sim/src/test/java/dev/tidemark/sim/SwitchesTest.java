@@ -316,6 +316,7 @@ class SwitchesTest {
   @Test
   void aWriteThatWasBuiltForAnUnfinishedPublishIsBuiltAgain() {
     CollectionSpec own = redefineBesideADraft(false);
+    write(SHOP, List.of(Row.written(1, 1, Row.Kind.PATCH, sim.nextId(), 0)));
     sim.workers.getFirst().failsConversions = true;
     steering.refusalOf(steering.publishing(DRAFT, 0));
     assertThat(sim.state(DRAFT).newestSpec().fields()).contains(COLOUR);

@@ -204,6 +204,8 @@ public sealed interface Call<R> {
    * @param minRowsShare null for the default
    * @param discardChanges whether to drop what the collection acknowledged after the draft began
    * @param mayRedefine whether the caller may change the collection's shards, fields and indexes
+   * @param discardRevisions whether to drop those that the collection had when the draft began. It
+   *     needs feature level 3.
    */
   record Publish(
       String collection,
@@ -211,8 +213,20 @@ public sealed interface Call<R> {
       @Nullable Long expectSaved,
       @Nullable Double minRowsShare,
       boolean discardChanges,
-      boolean mayRedefine)
+      boolean mayRedefine,
+      boolean discardRevisions)
       implements Switch, Call<Published> {
+    /** One that keeps the revisions. */
+    public Publish(
+        String collection,
+        String draft,
+        @Nullable Long expectSaved,
+        @Nullable Double minRowsShare,
+        boolean discardChanges,
+        boolean mayRedefine) {
+      this(collection, draft, expectSaved, minRowsShare, discardChanges, mayRedefine, false);
+    }
+
     @Override
     public Class<Published> replyType() {
       return Published.class;

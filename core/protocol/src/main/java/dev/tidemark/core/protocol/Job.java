@@ -278,13 +278,12 @@ public sealed interface Job {
       OUTCOMES,
       /** A delete for each row of the context, which is the draft, that passes their filter. */
       MATCHES,
-      /**
-       * The revisions of deleted rows of which the context, which is the draft, knows nothing, or
-       * that it has deleted too, if the collection did so since {@link #after}.
-       */
+      /** As {@link #REVISIONS}, for ids with no row on either side. For below feature level 3. */
       TOMBSTONES,
       /** As {@link #OUTCOMES}, but each delete by filter runs again at its place among them. */
-      REPLAY
+      REPLAY,
+      /** What gives the context, which is the draft, the revisions that the inputs have. */
+      REVISIONS
     }
   }
 

@@ -13,6 +13,8 @@ import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,9 +121,25 @@ record DraftEndpoints(HttpService service) {
             conditions.expectSaved(),
             conditions.minRowsShare(),
             conditions.discardChanges(),
-            request.grant().role().allows(Access.MANAGE));
-    return saved(request, call)
+            request.grant().role().allows(Access.MANAGE),
+            conditions.discardRevisions());
+    return (call.discardRevisions()
+            ? requireFinalized().thenCompose(_ -> saved(request, call))
+            : saved(request, call))
         .thenApply(it -> Reply.json(new PublishResponse(it.change(), it.rowsBefore(), it.rows())));
+  }
+
+  /** A leader of release 0.6.0 would pass over the key. */
+  private CompletableFuture<Void> requireFinalized() {
+    return service
+        .call(Call.Upgrade.STATUS)
+        .thenAccept(
+            status -> {
+              if (status.level() < FeatureLevels.THIRD) {
+                throw new TidemarkException(
+                    ErrorCode.CONFLICT, "discard_revisions needs `tidemark upgrade finalize`");
+              }
+            });
   }
 
   private CompletableFuture<Reply> rollBack(Request request) {

@@ -103,14 +103,21 @@ public sealed interface Action {
    * Publishes the draft.
    *
    * @param anyShare whether {@code min_rows_share} is 0, and not left at its default
+   * @param night as in {@link Line}
    */
-  record Publish(boolean discardChanges, boolean anyShare, @Nullable Long expectSaved)
+  record Publish(
+      boolean discardChanges,
+      boolean discardRevisions,
+      boolean anyShare,
+      @Nullable Long expectSaved,
+      int night)
       implements Action {
     @Override
     public String toString() {
-      return "Publish%s%s%s"
+      return "Publish%s%s%s%s"
           .formatted(
               discardChanges ? " discarding changes" : "",
+              discardRevisions ? " discarding revisions" : "",
               anyShare ? "" : " if it has half the rows",
               expectSaved == null ? "" : " if it has saved " + expectSaved);
     }

@@ -125,7 +125,12 @@ record Draft(
     Set<Table> stopped = new LinkedHashSet<>();
     Set<Table> lagging = new LinkedHashSet<>();
     Set<Table> blocked = new LinkedHashSet<>();
+    boolean lacksRevisions = tried && takesRevisions();
     for (Entry entry : log) {
+      if (lacksRevisions && !entry.own) {
+        lacksRevisions = false;
+        following.addAll(withRevisions(following));
+      }
       if (entry.own) {
         following = afterOrWithout(following, entry);
         stopped = afterOrWithout(stopped, entry);
@@ -149,10 +154,28 @@ record Draft(
         }
       }
     }
+    following.addAll(lacksRevisions ? withRevisions(following) : List.of());
     following.addAll(lagging);
     following.addAll(stopped);
     following.addAll(withBlocked ? blocked : Set.of());
     return List.copyOf(following);
+  }
+
+  private boolean takesRevisions() {
+    return !made.copy() && !origin.isOpaque();
+  }
+
+  /** What a publish that was tried in any night may have made of its own rows. */
+  private List<Table> withRevisions(Set<Table> own) {
+    return own.stream()
+        .flatMap(table -> table.withRevisionsOf(origin, Table.Revision.EVER).stream())
+        .toList();
+  }
+
+  private List<Table> withRevisions(Table own, Action.Publish publish) {
+    return takesRevisions() && !publish.discardRevisions()
+        ? own.withRevisionsOf(origin, publish.night())
+        : List.of(own);
   }
 
   private Set<Table> afterIfAble(Set<Table> tables, Entry entry) {
@@ -200,15 +223,17 @@ record Draft(
   }
 
   /** What a publish with {@code discard_changes} may give. */
-  List<Table> withoutChanges() {
+  List<Table> withoutChanges(Action.Publish publish) {
     Map<String, Long> positions = Maps.overlaid(origin.sources(), ownPositions());
     return isCopyThatFollows()
         ? views(true, false)
-        : base().stream().map(own -> own.withSources(positions).withTombstonesOf(origin)).toList();
+        : base().stream()
+            .flatMap(own -> withRevisions(own.withSources(positions), publish).stream())
+            .toList();
   }
 
   /** What a publish may give, which is nothing if some change cannot be carried over. */
-  List<Table> withChanges(Table live) {
+  List<Table> withChanges(Table live, Action.Publish publish) {
     // A setting that has been changed and changed back is still the one that the draft saw.
     Predicate<Entry> undone =
         entry ->
@@ -216,32 +241,29 @@ record Draft(
                 && Objects.equals(origin.analyzers().get(field), live.analyzers().get(field));
     Predicate<Entry> defines = Entry::defines;
     return Stream.of(defines, defines.and(undone.negate()))
-        .flatMap(taken -> withChanges(live, after(start(), taken)).stream())
+        .flatMap(taken -> withChanges(live, after(start(), taken), publish).stream())
         .distinct()
         .toList();
   }
 
-  private List<Table> withChanges(Table live, @Nullable Table start) {
-    Table table = start == null ? null : afterChanges(start);
+  private List<Table> withChanges(Table live, @Nullable Table start, Action.Publish publish) {
     boolean misplaced = origin.isOpaque() && start().shards() != live.shards();
-    if (table == null || (misplaced && !log.stream().allMatch(Entry::own))) {
+    if (start == null || (misplaced && !log.stream().allMatch(Entry::own))) {
       return List.of();
     }
-    return List.of(table.withSources(Maps.overlaid(live.sources(), ownPositions())));
+    return afterChanges(start, publish)
+        .map(table -> table.withSources(Maps.overlaid(live.sources(), ownPositions())))
+        .toList();
   }
 
-  /**
-   * A row that was deleted before the draft began keeps its revision, if the draft's own writes
-   * have left neither a row nor a revision of that id.
-   */
-  private @Nullable Table afterChanges(Table start) {
-    if (made.copy() || origin.isOpaque()) {
-      return after(start, entry -> !entry.defines());
+  /** The revisions from before it began lie between its own writes and the collection's. */
+  private Stream<Table> afterChanges(Table start, Action.Publish publish) {
+    if (!takesRevisions()) {
+      return Stream.ofNullable(after(start, entry -> !entry.defines()));
     }
-    Table own = after(start, entry -> entry.own && !entry.defines());
-    return own == null
-        ? null
-        : after(own.withTombstonesOf(origin), entry -> !entry.own && !entry.defines());
+    return Stream.ofNullable(after(start, entry -> entry.own && !entry.defines()))
+        .flatMap(own -> withRevisions(own, publish).stream())
+        .flatMap(own -> Stream.ofNullable(after(own, entry -> !entry.own && !entry.defines())));
   }
 
   boolean hasOwnWriteAfter(long change) {

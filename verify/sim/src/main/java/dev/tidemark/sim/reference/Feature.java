@@ -16,7 +16,7 @@ public enum Feature {
   /** Compacting, and changing the number of copies. */
   UPKEEP,
   DRAFTS,
-  /** Publishing with {@code discard_changes}. */
+  /** Publishing with {@code discard_changes} or {@code discard_revisions}. */
   DISCARDS,
   /** Publishing with the default {@code min_rows_share}. */
   ROW_SHARES,

@@ -378,8 +378,10 @@ final class Generator {
         draft,
         new Action.Publish(
             has(Feature.DISCARDS) && chance(0.3),
+            has(Feature.DISCARDS) && has(Feature.REVISIONS) && chance(0.2),
             !has(Feature.ROW_SHARES) || chance(0.6),
-            chance(0.2) ? lastRead.get(draft) : null));
+            chance(0.2) ? lastRead.get(draft) : null,
+            night));
   }
 
   private Request checkpoint() {

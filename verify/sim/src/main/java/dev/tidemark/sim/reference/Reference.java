@@ -259,9 +259,12 @@ final class Reference {
     if (expected == null ? draft.restored() : draft.hasOwnWriteAfter(expected)) {
       return only(CONFLICT);
     }
+    if (publish.discardRevisions() && draft.made().copy()) {
+      return only(CONFLICT);
+    }
     var outcomes = new ArrayList<Outcome>();
     List<Table> results =
-        publish.discardChanges() ? draft.withoutChanges() : draft.withChanges(live);
+        publish.discardChanges() ? draft.withoutChanges(publish) : draft.withChanges(live, publish);
     double fewest = publish.anyShare() ? 0 : MIN_ROWS_SHARE * live.rows().size();
     // The share may be counted with or without what is carried over.
     List<Integer> counts = new ArrayList<>();

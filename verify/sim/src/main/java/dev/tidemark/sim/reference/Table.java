@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -237,16 +238,50 @@ public record Table(
         : withSources(Maps.with(sources, position.source(), position.at()));
   }
 
-  /** The revisions of the other's deleted rows, for ids that have no row or revision here. */
-  Map<String, Revision> lackedTombstonesOf(Table other) {
-    var tombstones = new TreeMap<>(other.revisions);
-    tombstones.keySet().removeIf(id -> other.rows.containsKey(id) || rows.containsKey(id));
-    tombstones.keySet().removeAll(revisions.keySet());
-    return tombstones;
+  /**
+   * Each that a draft's own rows may come to with the revisions of its collection. A deleted row's
+   * may have expired on either side.
+   */
+  List<Table> withRevisionsOf(Table collection, int night) {
+    List<Table> tables = List.of(this);
+    for (String id : new TreeSet<>(collection.revisions.keySet())) {
+      tables =
+          tables.stream()
+              .flatMap(table -> table.keepingOrForgetting(id, night))
+              .flatMap(
+                  table ->
+                      collection.keepingOrForgetting(id, night).map(it -> table.meeting(it, id)))
+              .distinct()
+              .toList();
+    }
+    return tables;
   }
 
-  Table withTombstonesOf(Table other) {
-    return withRevisions(Maps.overlaid(lackedTombstonesOf(other), revisions));
+  private Stream<Table> keepingOrForgetting(String id, int night) {
+    return revisions.containsKey(id) && night > revisionOf(id).keptThrough()
+        ? Stream.of(this, withRevisions(Maps.without(revisions, id)))
+        : Stream.of(this);
+  }
+
+  private Table meeting(Table collection, String id) {
+    Revision theirs = collection.revisionOf(id);
+    long own = revisionOf(id).value();
+    if (own >= theirs.value()) {
+      return this;
+    }
+    Row row = (own == 0 ? this : collection).rows.get(id);
+    // The model does not know in which night a row that the publish removes began its day.
+    int keptThrough =
+        row != null ? Revision.EVER : collection.rows.containsKey(id) ? 0 : theirs.keptThrough();
+    return new Table(
+        shards,
+        fields,
+        analyzers,
+        row == null
+            ? Maps.without(rows, id)
+            : Maps.with(rows, id, row.withValues(kept(row.values()))),
+        Maps.with(revisions, id, new Revision(theirs.value(), keptThrough)),
+        sources);
   }
 
   Table withRevision(String id, Revision least) {

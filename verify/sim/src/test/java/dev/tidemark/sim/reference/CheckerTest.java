@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The checker passes what the docs allow, and blames the right call for what they do not. */
 class CheckerTest {
   private static final Action EMPTY = new Action.CreateDraft(false, false, null, null, null);
-  private static final Action PUBLISH = new Action.Publish(false, true, null);
+  private static final Action PUBLISH = new Action.Publish(false, false, true, null, 0);
   private static final Reply DONE = Reply.done(0);
   private static final Reply CONFLICT = Reply.of(Code.CONFLICT, "");
 

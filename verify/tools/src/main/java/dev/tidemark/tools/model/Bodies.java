@@ -47,6 +47,9 @@ final class Bodies {
     if (publish.discardChanges()) {
       body.put("discard_changes", true);
     }
+    if (publish.discardRevisions()) {
+      body.put("discard_revisions", true);
+    }
     if (publish.expectSaved() != null) {
       body.put("expect_saved", publish.expectSaved());
     }

@@ -84,7 +84,7 @@ public record ChangesSinceFork(
    *
    * @param beneath its rows before the first entry was laid on them
    * @param carried the {@link ChangesSinceFork#carried} then
-   * @param tombstones whether the revisions of rows that the collection had deleted are laid on too
+   * @param tombstones whether the revisions that the collection had at the start are laid on too
    * @param taken the {@link ChangesSinceFork#taken} then, if the definitions that the draft has
    *     taken over since are lifted off too. One that follows keeps them.
    */
@@ -112,6 +112,14 @@ public record ChangesSinceFork(
   private static boolean lackRevisions(List<Piece> pieces) {
     return pieces.stream()
         .noneMatch(piece -> !piece.isSummary() && piece.content().mayHaveRevisions());
+  }
+
+  /** Whether a row of the start may have a revision. Most patches are known to have none. */
+  public boolean mayStartWithRevisions() {
+    return start.pieces().stream()
+        .filter(piece -> !piece.isSummary())
+        .map(Piece::content)
+        .anyMatch(it -> it.isOfPatches() ? it.needsEarlierRows() : it.mayHaveRevisions());
   }
 
   /** Whether the collection has had no publish or rollback since the start. */
@@ -152,6 +160,16 @@ public record ChangesSinceFork(
   /** Whether any entry lies on top of the draft's own rows. */
   public boolean hasEntriesOnTop() {
     return overlay != null && carried > overlay.carried();
+  }
+
+  /** The draft's own rows, and the entries on top of them. There must be an overlay. */
+  public Stream<Piece> ownAndCarried() {
+    Overlay over = Objects.requireNonNull(overlay);
+    return Stream.concat(
+        over.beneath().pieces().stream(),
+        entries.stream()
+            .filter(entry -> entry.through() > over.carried() && entry.through() <= carried)
+            .flatMap(entry -> entry.pieces().stream()));
   }
 
   public List<Entry> notCarried() {

@@ -47,7 +47,7 @@ public record Transfer(
     CARRIED,
     /** They are one delete by filter, which is to run again on a draft's rows. */
     REFILTERED,
-    /** They are all a collection's rows, of which a draft is to get the deleted ones' revisions. */
+    /** They are all a collection's rows, of which a draft is to get the revisions. */
     TOMBSTONES,
     /**
      * They are deletes by filter and the writes between them, to be played in order on a draft's

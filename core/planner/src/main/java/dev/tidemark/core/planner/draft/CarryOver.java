@@ -45,16 +45,32 @@ public final class CarryOver {
   /** A publish. It outlasts one call, since carrying many changes over may. */
   private static final class Publishing {
     final boolean discards;
+    final boolean discardsRevisions;
     long askedAt;
 
-    /** Whether it does without the revisions of deleted rows, since those cannot be read. */
+    /** Whether it does without the collection's revisions, as it also may if they are lost. */
     boolean forgets;
+
+    /** Whether the revisions must wait, since the draft's own rows have yet to be counted. */
+    boolean awaitsCount;
 
     /** The draft's newest seal once it had taken in all that was there when the publish began. */
     long bulk = UNKNOWN;
 
-    Publishing(boolean discards) {
-      this.discards = discards;
+    Publishing(Call.Publish call) {
+      discards = call.discardChanges();
+      discardsRevisions = call.discardRevisions();
+      forgets = discardsRevisions;
+    }
+
+    boolean isLike(Call.Publish call) {
+      return discards == call.discardChanges() && discardsRevisions == call.discardRevisions();
+    }
+
+    boolean discardsMoreThan(Call.Publish call) {
+      return discards != call.discardChanges()
+          ? discards
+          : discardsRevisions && !call.discardRevisions();
     }
   }
 
@@ -237,14 +253,17 @@ public final class CarryOver {
    * Gets a draft ready to be published, and says whether it has all the changes since the fork that
    * it should, with all but the newest writes in service.
    */
-  boolean prepare(CollectionRuntime draft, boolean discards) {
+  boolean prepare(PublishChecks publish) {
+    CollectionRuntime draft = publish.draft();
+    Call.Publish call = publish.call();
+    boolean discards = call.discardChanges();
     Publishing its = publishing.get(draft);
-    if (its != null && its.discards && !discards && planner.now() - its.askedAt < QUIET_MS) {
+    if (its != null && its.discardsMoreThan(call) && planner.now() - its.askedAt < QUIET_MS) {
       // Two publishes would otherwise lay the changes on and lift them off by turns (SwitchesTest).
       return false;
     }
-    if (its == null || its.discards != discards) {
-      its = new Publishing(discards);
+    if (its == null || !its.isLike(call)) {
+      its = new Publishing(call);
       publishing.put(draft, its);
     }
     its.askedAt = planner.now();
@@ -257,16 +276,18 @@ public final class CarryOver {
       // A following copy has no top to lift off, and its own writes wait behind that one.
       draft.replicas().record(new CatalogRecord.Unfollowed(draft.name(), oldest.number()));
       draft.replicas().wake();
-    } else if (discards && cannotReadTombstones(draft)) {
+    } else if (discards && hasLostRevisions(draft)) {
       // A publish that discards is how a collection whose files are lost gets replaced.
       its.forgets = true;
       its.bulk = UNKNOWN;
       lift(draft);
     } else if ((discards && hasDefinitionsOnTop(draft))
-        || ((discards || lacksTombstones(draft.state(), its))
+        || (its.forgets && hasRevisionsOnTop(draft.state()))
+        || ((discards || lacksRevisions(draft.state(), its))
             && draft.state().sinceFork().filter(ChangesSinceFork::hasEntriesOnTop).isPresent())) {
       lift(draft);
     }
+    its.awaitsCount = lacksRevisions(draft.state(), its) && publish.awaitsRewrite();
     if (draft.state().opening() != null) {
       return false;
     }
@@ -276,9 +297,10 @@ public final class CarryOver {
     return carry(draft) && draft.state().current().through() >= its.bulk;
   }
 
-  private static boolean cannotReadTombstones(CollectionRuntime draft) {
+  private static boolean hasLostRevisions(CollectionRuntime draft) {
     Conversions conversions = draft.jobs().conversions();
     return conversions.failsForGood()
+        && !conversions.isStuck()
         && conversions
             .oldest()
             .map(Waiting.Seal::transfer)
@@ -315,10 +337,13 @@ public final class CarryOver {
     if (sinceFork == null || draft.mirrors() || (its == null && !draft.follows())) {
       return true;
     }
-    // Rows that were deleted before the draft began are not among the changes that it discards.
+    // The revisions from before the draft began are not among the changes that it discards.
     boolean discards = its != null && its.discards;
     ChangesSinceFork.Overlay overlay = sinceFork.overlay();
-    boolean tombstones = its != null && lacksTombstones(state, its);
+    boolean tombstones = its != null && lacksRevisions(state, its);
+    if (its != null && its.awaitsCount) {
+      return false;
+    }
     if (!discards && sinceFork.inherited() != null) {
       return false; // Its entries may have values for a field that the draft has yet to get.
     }
@@ -353,18 +378,24 @@ public final class CarryOver {
         && draft.jobs().conversions().awaitsReplay();
   }
 
-  /**
-   * The revisions of rows deleted before it began go on its own rows, beneath the carried changes.
-   */
-  private static boolean lacksTombstones(CollectionState state, Publishing its) {
+  /** The revisions from before it began go on its own rows, beneath the carried changes. */
+  private static boolean lacksRevisions(CollectionState state, Publishing its) {
     Draft draft = Objects.requireNonNull(state.draft());
     ChangesSinceFork sinceFork = draft.sinceFork();
     return sinceFork != null
         && !its.forgets
         && !draft.fromCurrent()
         && !state.spec().opaque()
-        && sinceFork.start().pieces().stream().anyMatch(piece -> !piece.isSummary())
-        && (sinceFork.overlay() == null || !sinceFork.overlay().tombstones());
+        && !hasRevisionsOnTop(state)
+        && sinceFork.mayStartWithRevisions();
+  }
+
+  static boolean hasRevisionsOnTop(CollectionState draft) {
+    return draft
+        .sinceFork()
+        .map(ChangesSinceFork::overlay)
+        .filter(ChangesSinceFork.Overlay::tombstones)
+        .isPresent();
   }
 
   void lift(CollectionRuntime draft) {

@@ -36,6 +36,10 @@ record PublishChecks(
     if (expected != null && (expected < lastWrite || expected > newest)) {
       throw conflict("the draft's newest write is %d, and not %d".formatted(lastWrite, expected));
     }
+    if (call.discardRevisions() && own.fromCurrent()) {
+      throw conflict(
+          "only a draft that began empty can discard_revisions, since a copy's rows have them");
+    }
     if (!call.discardChanges()) {
       own.obstacle(collection.state(), state)
           .ifPresent(
@@ -97,11 +101,25 @@ record PublishChecks(
     Long counted = Statuses.rows(runtime);
     return counted != null
         ? counted
-        : segments(runtime).mapToLong(content -> content.rowCount() - content.deleteCount()).sum()
+        : withoutLaidRevisions(runtime)
+                .filter(content -> !content.isOfPatches())
+                .mapToLong(content -> content.rowCount() - content.deleteCount())
+                .sum()
             + runtime.state().tail().served().stream()
                 .flatMap(entry -> entry.lines().stream())
                 .mapToLong(lines -> lines.rows() - lines.deletes())
                 .sum();
+  }
+
+  /**
+   * The revision of each row that a draft lacks counts as a row of its segment, so a file that was
+   * cut short would pass for whole ({@code RebuiltRevisionsTest}).
+   */
+  private static Stream<Content> withoutLaidRevisions(CollectionRuntime runtime) {
+    if (!CarryOver.hasRevisionsOnTop(runtime.state())) {
+      return segments(runtime);
+    }
+    return runtime.state().sinceFork().orElseThrow().ownAndCarried().map(Piece::content);
   }
 
   private static long bytes(CollectionRuntime runtime) {

@@ -115,7 +115,7 @@ final class Publishes {
     }
     counting.put(waiting, checks.collection());
     tails.count(checks.collection(), true);
-    boolean prepared = carryOver.prepare(draft, checks.call().discardChanges());
+    boolean prepared = carryOver.prepare(checks);
     checks.checkAtOnce(); // The collection's definition may only now have been found to conflict.
     Drafts.requireNoBadFile(
         draft,
@@ -168,8 +168,15 @@ final class Publishes {
                   ? "its status says what it waits for"
                   : "a job failed: " + Wait.REPORTED + failure));
     }
-    if (Objects.requireNonNull(oldest.transfer()).kind() == Transfer.Kind.COPY) {
+    Transfer.Kind kind = Objects.requireNonNull(oldest.transfer()).kind();
+    if (kind == Transfer.Kind.COPY) {
       throw new TidemarkException(ErrorCode.CONFLICT, "the draft cannot be published: " + failure);
+    }
+    if (kind == Transfer.Kind.TOMBSTONES && conversions.isStuck()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "a row of the collection has a later revision than the draft's, and cannot take its place: %s; write it to the draft again, or publish with discard_revisions"
+              .formatted(failure));
     }
     String why = "the collection's changes cannot be carried over: " + failure;
     // 0.4.0 did not note which of a copy's seals it followed, nor the positions before them.

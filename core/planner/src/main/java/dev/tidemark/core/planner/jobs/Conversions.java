@@ -11,6 +11,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -189,9 +190,14 @@ public final class Conversions {
       }
       case REFILTERED ->
           new Job.Carry(Job.Carry.Kind.MATCHES, number, 0, began, rowsBefore(number));
-      case TOMBSTONES ->
-          new Job.Carry(
-              Job.Carry.Kind.TOMBSTONES, number, transfer.after(), began, rowsBefore(number));
+      case TOMBSTONES -> {
+        // Release 0.6.0 may lead again, and has no way to discard the revisions of rows.
+        Job.Carry.Kind kind =
+            collection.level() >= FeatureLevels.THIRD
+                ? Job.Carry.Kind.REVISIONS
+                : Job.Carry.Kind.TOMBSTONES;
+        yield new Job.Carry(kind, number, transfer.after(), began, rowsBefore(number));
+      }
     };
   }
 

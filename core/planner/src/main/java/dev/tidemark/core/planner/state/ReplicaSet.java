@@ -359,6 +359,11 @@ public final class ReplicaSet {
     return dropped;
   }
 
+  /** The cluster's feature level. */
+  public int level() {
+    return planner.catalog().level();
+  }
+
   public long now() {
     return planner.now();
   }
