@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -98,6 +99,17 @@ class ArchitectureTest {
                         && call.getTarget().getRawParameterTypes().stream()
                             .anyMatch(equivalentTo(TailEntry.class))
                         && !call.getName().equals("asSegment")))
+        .check(ALL);
+  }
+
+  @Test
+  void onlyATailsBufferBuildsItsLengths() {
+    String inside = ".*\\.keeper\\.(Extensions|BuiltClaims)(\\$.*)?";
+    noClasses()
+        .that()
+        .haveNameNotMatching(inside)
+        .should()
+        .callMethodWhere(targetOwner(nameMatching(inside)))
         .check(ALL);
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * or when more is unbuilt than a search should pay for or the node has room for. In the first two
  * cases it is <em>readable</em> beforehand.
  */
-final class Extensions<S> implements SliceOwner<S> {
+final class Extensions<S> implements TailBuffer<S>, SliceOwner<S> {
   /** So much is built in about a millisecond. It is a sum of {@link TailEntry#charge}s. */
   private static final long MAX_UNBUILT = 96 << 10;
 
@@ -82,8 +82,8 @@ final class Extensions<S> implements SliceOwner<S> {
     readable = base.reach;
   }
 
-  /** The snapshot that has exactly this length, if one is open. Any thread may call it. */
-  @Nullable PinnedSnapshot<S> at(long length) {
+  @Override
+  public @Nullable PinnedSnapshot<S> at(long length) {
     if (!searched) {
       searched = true;
     }
@@ -95,13 +95,14 @@ final class Extensions<S> implements SliceOwner<S> {
     return null;
   }
 
-  /** Runs {@code then} once a length is open, or will not be. */
-  void want(long length, Runnable then, long nowMs) {
+  @Override
+  public void want(long length, Runnable then, long nowMs) {
     wanted.computeIfAbsent(length, _ -> new Wanted(nowMs, new ArrayList<>(1))).waiters().add(then);
   }
 
   /** Starts the next open, if one is due. */
-  void advance(long nowMs) {
+  @Override
+  public void apply(long nowMs) {
     long before = held;
     held = tail.entries.heldFor(base);
     serveWanted(nowMs);
@@ -161,8 +162,8 @@ final class Extensions<S> implements SliceOwner<S> {
     return charge;
   }
 
-  /** Whether only its own work is between the node and a length. Any thread may call it. */
-  boolean holds(long length) {
+  @Override
+  public boolean holds(long length) {
     return held >= length;
   }
 
@@ -194,7 +195,12 @@ final class Extensions<S> implements SliceOwner<S> {
     tail.io.open(extension);
   }
 
-  PinnedSnapshot<S> longest() {
+  @Override
+  public @Nullable PinnedSnapshot<S> lendable() {
+    return open.size() > 1 ? longest() : null;
+  }
+
+  private PinnedSnapshot<S> longest() {
     return open.getLast();
   }
 
@@ -249,8 +255,8 @@ final class Extensions<S> implements SliceOwner<S> {
     tail.wake();
   }
 
-  /** Lets go of what is no longer in use. Says whether it needs another tick. */
-  boolean tick(long nowMs) {
+  @Override
+  public boolean tick(long nowMs) {
     dropIf(each -> each != longest() && each.reach < tail.servedAtLastTick());
     boolean lingers = dropIfUnused(nowMs);
     wanted
@@ -292,8 +298,8 @@ final class Extensions<S> implements SliceOwner<S> {
     return open.size() > 1;
   }
 
-  /** Forgets every entry past a length. */
-  void discardAfter(long length) {
+  @Override
+  public void discardAfter(long length) {
     dropIf(each -> each.length > length);
     long kept = Math.max(length, base.version.tail().through());
     open.forEach(each -> each.reach = Math.min(each.reach, kept));
@@ -306,8 +312,8 @@ final class Extensions<S> implements SliceOwner<S> {
     }
   }
 
-  /** The base takes no more searches. */
-  void dropAll() {
+  @Override
+  public void close() {
     dropIf(_ -> true);
     wanted.values().forEach(each -> each.waiters().forEach(tail.io::post));
     wanted.clear();
@@ -344,12 +350,13 @@ final class Extensions<S> implements SliceOwner<S> {
     base.release();
   }
 
-  long readable() {
+  @Override
+  public long readable() {
     return readable;
   }
 
-  /** Whether searches may be sent to it: it can read what is in service, or is about to. */
-  boolean keepsUp(long nowMs) {
+  @Override
+  public boolean keepsUp(long nowMs) {
     return readable >= tail.served() || nowMs < caughtUpAtMs + Timing.LAG_MS;
   }
 
@@ -374,7 +381,8 @@ final class Extensions<S> implements SliceOwner<S> {
   }
 
   /** Describes the longest, unless it has done so before. */
-  void reportTo(List<TailProgress.Built> news, long nowMs) {
+  @Override
+  public void reportTo(List<TailProgress.Built> news, long nowMs) {
     PinnedSnapshot<S> longest = longest();
     long flushed = base.version.tail().flushed();
     if (isUnreported() && !reportCanWait(nowMs)) {

@@ -227,7 +227,7 @@ final class LocalCollection<S> {
   /** The same with a length of the tail. Any thread may call it. */
   @Nullable PinnedSnapshot<S> find(SliceId views, long length) {
     for (PinnedSnapshot<S> base : snapshots.ready()) {
-      PinnedSnapshot<S> slice = base.serves(views) ? base.extensions().at(length) : null;
+      PinnedSnapshot<S> slice = base.serves(views) ? base.buffer().at(length) : null;
       if (slice != null && slice.references.held()) {
         return slice;
       }
@@ -245,7 +245,7 @@ final class LocalCollection<S> {
     PinnedSnapshot<S> base = find(views);
     PinnedSnapshot<S> opening = snapshots.opening(views);
     if (base != null && find(views, length) == null) {
-      base.extensions().want(length, then, keeper.nowMs());
+      base.buffer().want(length, then, keeper.nowMs());
       tail.wake();
     } else if (base == null && opening != null) {
       opening.waiters.add(() -> whenOpen(views, length, then));
@@ -254,10 +254,10 @@ final class LocalCollection<S> {
     }
   }
 
-  /** See {@link Extensions#holds}. */
+  /** See {@link TailBuffer#holds}. */
   boolean holds(SliceId views, long length) {
     PinnedSnapshot<S> base = find(views);
-    return base != null && base.extensions().holds(length);
+    return base != null && base.buffer().holds(length);
   }
 
   void receive(TailNews news) {

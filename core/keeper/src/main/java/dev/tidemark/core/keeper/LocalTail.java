@@ -10,12 +10,13 @@ import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One collection's tail on this node: it takes the {@link TailNews}, and keeps the ready slices'
- * {@link Extensions} going.
+ * {@link TailBuffer}s going.
  */
 final class LocalTail<S> {
   private static final long NO_FEED = 0;
@@ -104,7 +105,7 @@ final class LocalTail<S> {
     feed = NO_FEED;
     told = null;
     entries.discardAfter(served);
-    snapshots.ready().forEach(base -> base.extensions().discardAfter(served));
+    snapshots.ready().forEach(base -> base.buffer().discardAfter(served));
   }
 
   /** To be called with each assignment, once its slices are known. */
@@ -141,6 +142,10 @@ final class LocalTail<S> {
     entries.clear();
   }
 
+  TailBuffer<S> bufferOn(PinnedSnapshot<S> base) {
+    return new Extensions<>(this, base);
+  }
+
   void wake() {
     work.wake(this);
   }
@@ -151,7 +156,7 @@ final class LocalTail<S> {
     entries.charge();
     List<PinnedSnapshot<S>> behind = List.of();
     for (PinnedSnapshot<S> base : snapshots.ready()) {
-      base.extensions().advance(nowMs);
+      base.buffer().apply(nowMs);
       if (!keepsUp(base, nowMs)) {
         behind = Stream.concat(behind.stream(), Stream.of(base)).toList();
       }
@@ -170,7 +175,7 @@ final class LocalTail<S> {
   boolean tick(long nowMs) {
     boolean more = false;
     for (PinnedSnapshot<S> base : snapshots.ready()) {
-      more |= base.extensions().tick(nowMs) || base.extensions().readable() < served;
+      more |= base.buffer().tick(nowMs) || base.buffer().readable() < served;
     }
     servedAtLastTick = served;
     return more || entries.awaitRoom();
@@ -178,7 +183,7 @@ final class LocalTail<S> {
 
   /** Whether a ready slice is to be reported so. */
   boolean keepsUp(PinnedSnapshot<S> base, long nowMs) {
-    return base.purpose == Purpose.SUPERSEDED || base.extensions().keepsUp(nowMs);
+    return base.purpose == Purpose.SUPERSEDED || base.buffer().keepsUp(nowMs);
   }
 
   /** What the planner has yet to hear, if anything. */
@@ -187,7 +192,7 @@ final class LocalTail<S> {
       return null;
     }
     var built = new ArrayList<TailProgress.Built>(0);
-    snapshots.ready().forEach(base -> base.extensions().reportTo(built, nowMs));
+    snapshots.ready().forEach(base -> base.buffer().reportTo(built, nowMs));
     TailProgress now = progressWith(built);
     if (built.isEmpty() && !isNews(now)) {
       return null;
@@ -212,7 +217,7 @@ final class LocalTail<S> {
     long readable = Long.MAX_VALUE;
     for (PinnedSnapshot<S> base : snapshots.ready()) {
       if (base.purpose == Purpose.CURRENT && !lagging.contains(base)) {
-        readable = Math.min(readable, base.extensions().readable());
+        readable = Math.min(readable, base.buffer().readable());
       }
     }
     return entries.progress(
@@ -226,8 +231,8 @@ final class LocalTail<S> {
   @Nullable PinnedSnapshot<S> longestLike(PinnedSnapshot<S> base) {
     return snapshots.ready().stream()
         .filter(other -> other.isOfReplica(base.spec, base.id().shards()))
-        .map(other -> other.extensions().longest())
-        .filter(PinnedSnapshot::isExtension)
+        .map(other -> other.buffer().lendable())
+        .filter(Objects::nonNull)
         .max(Comparator.comparingLong(each -> each.length))
         .orElse(null);
   }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A slice on its node: the views of one replica's shards at one version, or those with a part of
- * the tail, which is one of its {@link Extensions}. Its assignment holds one reference to it and
- * each search another, and it holds its objects until the last is released.
+ * the tail, which its {@link TailBuffer} gives. Its assignment holds one reference to it and each
+ * search another, and it holds its objects until the last is released.
  *
  * @param <S> the engine's open form of it
  */
@@ -37,6 +37,10 @@ public final class PinnedSnapshot<S> {
   }
 
   final SliceOwner<S> owner;
+
+  /** Whether it adds a length of the tail to another slice. */
+  private final boolean extension;
+
   final References references;
   final Version version;
   final long assignedAtMs;
@@ -101,7 +105,7 @@ public final class PinnedSnapshot<S> {
   boolean cramped;
 
   /** Set before it is published to searches, unless it is an extension itself. */
-  @Nullable Extensions<S> extensions;
+  @Nullable TailBuffer<S> buffer;
 
   /** Set before the snapshot is published to searches. */
   @Nullable S opened;
@@ -116,6 +120,7 @@ public final class PinnedSnapshot<S> {
       @Nullable PinnedSnapshot<S> like,
       long nowMs) {
     this.owner = owner;
+    this.extension = false;
     this.spec = spec.at(version);
     this.id = id;
     this.version = version;
@@ -130,8 +135,9 @@ public final class PinnedSnapshot<S> {
   }
 
   /** An extension of an open snapshot, which holds the segments for it. */
-  PinnedSnapshot(Extensions<S> owner, PinnedSnapshot<S> of, long nowMs) {
+  PinnedSnapshot(SliceOwner<S> owner, PinnedSnapshot<S> of, long nowMs) {
     this.owner = owner;
+    extension = true;
     spec = of.spec;
     id = of.id;
     version = of.version;
@@ -162,8 +168,8 @@ public final class PinnedSnapshot<S> {
     entries = List.of();
   }
 
-  Extensions<S> extensions() {
-    return Objects.requireNonNull(extensions);
+  TailBuffer<S> buffer() {
+    return Objects.requireNonNull(buffer);
   }
 
   void take(Opened<S> result) {
@@ -174,7 +180,7 @@ public final class PinnedSnapshot<S> {
   }
 
   public boolean isExtension() {
-    return owner instanceof Extensions<S>;
+    return extension;
   }
 
   /**

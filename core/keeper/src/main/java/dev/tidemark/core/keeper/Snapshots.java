@@ -192,7 +192,7 @@ final class Snapshots<S> implements SliceOwner<S> {
       case FAILED -> live.remove(snapshot);
       case OPENING -> {}
       case READY -> {
-        snapshot.extensions().dropAll();
+        snapshot.buffer().close();
         parking.dropped(snapshot);
         snapshot.release();
       }
@@ -341,7 +341,7 @@ final class Snapshots<S> implements SliceOwner<S> {
       snapshot.state = State.READY;
       snapshot.trouble = null;
       snapshot.waste = opened.waste();
-      snapshot.extensions = new Extensions<>(collection.tail, snapshot);
+      snapshot.buffer = collection.tail.bufferOn(snapshot);
       collection.tail.wake();
       publish();
       keepPatched();
