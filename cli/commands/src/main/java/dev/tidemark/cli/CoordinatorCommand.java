@@ -73,6 +73,18 @@ final class CoordinatorCommand extends ServerCommand {
           "How long writes outlast an outage of the store, and a restore waits. Default: 30s.")
   Duration storeLease = LeaseNote.DEFAULT;
 
+  @Option(
+      names = "--acknowledge",
+      paramLabel = "majority|store",
+      description =
+          "What must have a write before its reply. Default: majority. A lone coordinator always waits for the store.")
+  Acknowledge acknowledge = Acknowledge.MAJORITY;
+
+  enum Acknowledge {
+    MAJORITY,
+    STORE
+  }
+
   @ArgGroup(exclusive = false)
   @Nullable Joining joining;
 
@@ -115,7 +127,8 @@ final class CoordinatorCommand extends ServerCommand {
                     ? null
                     : new CoordinatorConfig.Joining(Checks.cellName(joining.cell), joining.first),
                 history.length,
-                storeLease));
+                storeLease,
+                acknowledge == Acknowledge.STORE));
     return new Running(coordinator::stop, coordinator.stopped());
   }
 

@@ -39,20 +39,25 @@ final class ArchiveCatchUp {
   private final ReplicatedLog log;
   private final CatalogReplica replica;
   private final Path acceptLoss;
+  private final boolean wasAcceptedAtStart;
   private final Consumer<String> orderBreak;
+  private volatile long caughtUpInTerm;
   private volatile @Nullable Failure failure;
   private volatile @Nullable Failure refusal;
 
+  /** A lone coordinator's {@code acceptLoss} is used up as its directory opens, but counts here. */
   ArchiveCatchUp(
       Archive archive,
       ReplicatedLog log,
       CatalogReplica replica,
       Path acceptLoss,
+      boolean wasAcceptedAtStart,
       Consumer<String> orderBreak) {
     this.archive = archive;
     this.log = log;
     this.replica = replica;
     this.acceptLoss = acceptLoss;
+    this.wasAcceptedAtStart = wasAcceptedAtStart;
     this.orderBreak = orderBreak;
   }
 
@@ -84,7 +89,7 @@ final class ArchiveCatchUp {
     switch (finding) {
       case StartCheck.NoLoss _ -> {}
       case StartCheck.Lost(String why) -> {
-        if (!Files.deleteIfExists(acceptLoss)) {
+        if (!Files.deleteIfExists(acceptLoss) && !wasAcceptedAtStart) {
           refuse(term, why);
           return false;
         }
@@ -94,9 +99,11 @@ final class ArchiveCatchUp {
         long base = Restore.base(System.currentTimeMillis());
         var entry = new LogEntry.CaughtUp(position, archived, base);
         if (log.append(Format.encodeSharing(entry)).join()) {
+          caughtUpInTerm = term;
           LOG.error(
               "A majority has started on older copies of its disks, and has caught up from the"
-                  + " archive. Any change after {} is lost, so replay those from their source",
+                  + " archive. Unless replies waited for the store, any change after {} is lost,"
+                  + " so replay those from their source",
               Instant.ofEpochMilli(timeMs));
         }
       }
@@ -126,6 +133,11 @@ final class ArchiveCatchUp {
   private CatalogImage confirmed(long term) {
     var _ = log.confirm(term).join();
     return replica.image();
+  }
+
+  /** Whether this leader has replaced its catalog with the archive's, which is a break. */
+  boolean hasCaughtUp() {
+    return caughtUpInTerm != 0 && caughtUpInTerm == log.leadingTerm();
   }
 
   Optional<String> warning() {

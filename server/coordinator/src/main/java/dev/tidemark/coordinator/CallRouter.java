@@ -15,13 +15,10 @@ import dev.tidemark.wire.Wire;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each call to the part of the coordinator that answers it, which for most is the planner. It
  * adds to a status what the planner cannot know, such as the members' health and the traces.
- *
- * @param generation null unless the coordinator is alone in its group
  */
 record CallRouter(
     Inbox inbox,
@@ -34,8 +31,7 @@ record CallRouter(
     Tracer tracer,
     HealthReports health,
     ArchiveService archive,
-    AwaitedRestore restore,
-    @Nullable DirectoryGeneration generation) {
+    AwaitedRestore restore) {
 
   <R> CompletableFuture<R> answer(Call<R> call) {
     Class<R> type = call.replyType();
@@ -86,9 +82,7 @@ record CallRouter(
   }
 
   private CompletableFuture<Call.FileList> deletable(Call.Unused call) {
-    CompletableFuture<Call.FileList> unused = inbox.call(call);
-    return (generation == null ? unused : unused.thenCompose(generation::onceWitnessed))
-        .thenComposeAsync(archive::deletable);
+    return inbox.call(call).thenComposeAsync(archive::deletable);
   }
 
   /** A process that goes back to the old release after this check is refused at its hello. */

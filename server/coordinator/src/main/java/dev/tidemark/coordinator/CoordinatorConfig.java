@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param joining null for a cluster on its own, and for the first cell
  * @param history how long the archive keeps every state. With zero it keeps only the latest.
  * @param storeLease how long it acknowledges changes after a look in the store
+ * @param awaitsStore whether a group replies only once the archive has a change. That survives the
+ *     loss of all its disks, but each write then waits for the store, so it is off by default. A
+ *     lone coordinator always waits. See journal/replying-from-the-archive.md.
  */
 public record CoordinatorConfig(
     String id,
@@ -34,7 +37,8 @@ public record CoordinatorConfig(
     WireOptions wire,
     @Nullable Joining joining,
     Duration history,
-    Duration storeLease) {
+    Duration storeLease,
+    boolean awaitsStore) {
 
   /**
    * Makes the group one more cell of a service.
@@ -100,7 +104,8 @@ public record CoordinatorConfig(
         wire,
         joining,
         history,
-        LeaseNote.DEFAULT);
+        LeaseNote.DEFAULT,
+        false);
   }
 
   /** A coordinator with every default. */

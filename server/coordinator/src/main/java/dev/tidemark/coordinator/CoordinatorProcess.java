@@ -33,11 +33,11 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
-import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LeaseNote;
+import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.ArchiveEnd;
 import dev.tidemark.wire.Closer;
@@ -45,20 +45,16 @@ import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PeerServer;
-import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -103,10 +99,8 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Wire wire;
   private final Roster roster;
   private final MarkFile mark;
-  private final boolean restartedAlone;
 
   private final CompletableFuture<Witness> notes = new CompletableFuture<>();
-  private final @Nullable DirectoryGeneration generation;
   private final HealthReports health;
   private final ReplicatedLog log;
   private final PlannerJitWarmup jitWarmup;
@@ -131,15 +125,8 @@ public final class CoordinatorProcess implements AutoCloseable {
             new LeaseNote(config.id(), config.storeLease()),
             SleepDetector.CLOCKS,
             unarchived::lagMs);
-    eviction =
-        new Eviction(
-            this::exchangeNotes,
-            lease,
-            this::hasStore,
-            this::hasRestartedAlone,
-            SleepDetector.CLOCKS);
+    eviction = new Eviction(this::exchangeNotes, lease, this::hasStore, SleepDetector.CLOCKS);
     fence = new CellFence(this::leadingTerm, SleepDetector.CLOCKS, eviction);
-    acknowledgements = new Acknowledgements(eviction::whyNoLease);
     flags = new CellFlags(config.joining());
     isLaterCell = config.joining() != null;
     // Until its catalog says so too, a later cell must not pass for a cluster on its own.
@@ -152,14 +139,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         directory = parts.own(new DataDirectory(config.directory(), config.id(), ids));
         roster = new Roster(directory.roster(), config.id(), config.members());
         mark = new MarkFile(directory.mark(), replica::storeMark);
-        if (roster.isAlone()
-            && roster.group() == Roster.NO_GROUP
-            && !directory.generation().exists()) {
-          directory.generation().write(0);
-        }
-        // A copy from before the upgrade knows of no mark, though its store may have one by now.
-        restartedAlone =
-            roster.isAlone() && (mark.wasKnownAtStart() || !directory.generation().exists());
+        boolean acceptsLoss = roster.isAlone() && Files.exists(directory.acceptLoss());
         if (roster.isAlone() && roster.hasRestarted()) {
           var _ = roster.orderSkip(); // It leads without a vote, so the gate would be too late.
         }
@@ -183,17 +163,25 @@ public final class CoordinatorProcess implements AutoCloseable {
                     config.snapshotEvery(),
                     replica,
                     new LogNews()));
-        generation = roster.isAlone() ? countGenerations() : null;
         notes.complete(
-            generation != null
-                ? generation
+            roster.isAlone()
+                ? this::lookWithoutListing
                 : new SeatNotes(peers::exchangeNotes, config.members(), roster::isBlank));
         wire.health().requireRelease(this::releaseConflict).warn(log::warning);
         archive =
             parts.own(new ArchiveService(new ArchiveHost(), reach, unarchived, config.history()));
+        acknowledgements =
+            new Acknowledgements(
+                eviction::whyNoLease,
+                roster.isAlone() || config.awaitsStore() ? new AwaitedArchive() : null);
         catchUp =
             new ArchiveCatchUp(
-                this::checkStart, log, replica, directory.acceptLoss(), this::goOnAsOld);
+                this::checkStart,
+                log,
+                replica,
+                directory.acceptLoss(),
+                acceptsLoss,
+                this::goOnAsOld);
         awaitedRestore = new AwaitedRestore(replica, peers, archive.formerTenant());
         wire.health().warn(catchUp::warning);
         router =
@@ -208,8 +196,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                 tracer,
                 health,
                 archive,
-                awaitedRestore,
-                generation);
+                awaitedRestore);
         archive.start(wire, () -> Member.addresses(roster.others()));
         PlannerLoop planner =
             parts.own(
@@ -275,46 +262,19 @@ public final class CoordinatorProcess implements AutoCloseable {
     LOG.info("Coordinator {} is listening on {}", config.id(), address);
   }
 
-  /** Only once the directory is open, since {@code accept-loss} raises its generation. */
-  private DirectoryGeneration countGenerations() throws IOException {
-    ScheduledExecutorService thread =
-        parts.own(
-            Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().daemon().name("directory-generation").factory()));
-    var generation =
-        new DirectoryGeneration(
-            directory.generation(),
-            peers::exchangeNotes,
-            this::askArchive,
-            replica::position,
-            thread,
-            this::stopAsOld,
-            this::fail);
-    Runnable tick = () -> generation.tick(roster.group(), System.nanoTime() / 1_000_000);
-    var _ = Periodic.schedule(thread, tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
-    return generation;
-  }
-
-  private CompletableFuture<Boolean> askArchive() {
-    return restartedAlone || roster.hasRestarted()
-        ? CompletableFuture.supplyAsync(
-            this::archiveShowsLoss, Thread.ofPlatform().daemon().name("start-check")::start)
-        : CompletableFuture.completedFuture(false);
-  }
-
-  private boolean archiveShowsLoss() {
-    var _ = new ArchiveHost().confirmLead(); // A loss that was accepted is then in the catalog.
-    try {
-      return !(archive.checkStart(hasStore(), replica::image) instanceof StartCheck.NoLoss);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** A lone coordinator has no replaced members to look for. */
+  private CompletableFuture<List<String>> lookWithoutListing(long group, List<String> added) {
+    return peers.exchangeNotes(group, added.isEmpty() ? List.of(Tenancy.FIND_ONLY) : added);
   }
 
   private StartCheck.Finding checkStart(Supplier<CatalogImage> confirmed) throws IOException {
-    return isUnknownInStore().join()
-        ? new StartCheck.NoLoss()
-        : archive.checkStart(hasStore(), confirmed);
+    if (isUnknownInStore().join()) {
+      return new StartCheck.NoLoss();
+    }
+    if (roster.isAlone()) { // A group has looked for its eviction at the gate.
+      var _ = Failures.await(eviction.exchange(roster.group(), List.of()));
+    }
+    return archive.checkStart(hasStore(), confirmed);
   }
 
   private CompletableFuture<List<String>> exchangeNotes(long group, List<String> added) {
@@ -361,15 +321,6 @@ public final class CoordinatorProcess implements AutoCloseable {
     return peers.hasEarlyReader()
         ? new FirstLevel.Look(archive.formerTenant().level(), archive.formerTenant().sighting())
         : FirstLevel.Look.ended(peers.highestCommonLevel());
-  }
-
-  /**
-   * A directory that knows of no store may be a copy from before it had one. It can be restored
-   * into while no node or worker is there to look, or to be answered.
-   */
-  private boolean hasRestartedAlone() {
-    return restartedAlone
-        || (roster.isAlone() && roster.hasRestarted() && peers.hasKeeperOfNotes());
   }
 
   private boolean hasStore() {
@@ -420,6 +371,15 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   public MemberStatus status() {
     return log.status();
+  }
+
+  /** It had found no loss in the archive, or its store was not the right one then. */
+  private void foundOldDisks(String evidence) {
+    if (roster.isAlone()) {
+      stopAsOld(evidence);
+    } else {
+      goOnAsOld(evidence);
+    }
   }
 
   /** The evidence may be gone by the next start, so the directory is marked. */
@@ -516,9 +476,19 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public void foundOldDisks() {
-      if (!roster.isAlone()) { // For a lone one, its first look in the store has decided this.
-        goOnAsOld("the archive has changes that it lacks");
-      }
+      CoordinatorProcess.this.foundOldDisks("the archive has changes that it lacks");
+    }
+  }
+
+  private final class AwaitedArchive implements Acknowledgements.Archive {
+    @Override
+    public boolean hasStore() {
+      return CoordinatorProcess.this.hasStore();
+    }
+
+    @Override
+    public CompletableFuture<?> awaitCommitted() {
+      return archive.awaitCommitted();
     }
   }
 
@@ -553,10 +523,8 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public void received(String peer, FromPeer message) {
       Optional<String> loss = oldDisk.lossShownBy(peer, message);
-      if (loss.isPresent() && roster.isAlone()) {
-        stopAsOld(loss.get());
-      } else if (loss.isPresent()) {
-        goOnAsOld(loss.get());
+      if (loss.isPresent()) {
+        foundOldDisks(loss.get());
       } else if (!failed) {
         if (message instanceof FromPeer.TailReport report) {
           tracer.heard(peer, report);
@@ -608,9 +576,10 @@ public final class CoordinatorProcess implements AutoCloseable {
         return 0;
       }
       long owed = owedBreak();
-      // After a break the catalog would pass for later than the archive, whatever it lacks. So a
-      // group compares first, and a lone coordinator breaks first, to accept a loss.
-      if (roster.skips().isOwed() && (owed == 0 || !roster.isAlone())) {
+      // After a break the catalog would pass for later than the archive, whatever it lacks. So it
+      // is
+      // compared first.
+      if (roster.skips().isOwed()) {
         breaking = resume(term);
       } else if (owed != 0) {
         breaking = log.append(Format.encode(new LogEntry.Forced(owed)));
@@ -623,16 +592,12 @@ public final class CoordinatorProcess implements AutoCloseable {
       return 0;
     }
 
-    /** A lone coordinator's directory is checked by its first look in the store. */
     private CompletableFuture<?> resume(long term) {
       SkipOrders owed = roster.skips();
       CompletableFuture<Boolean> jumped =
-          roster.isAlone()
-              ? skip()
-              : catchUp
-                  .run(term)
-                  .thenCompose(
-                      goesOn -> goesOn ? skip() : CompletableFuture.completedFuture(false));
+          catchUp
+              .run(term)
+              .thenCompose(goesOn -> goesOn ? skip() : CompletableFuture.completedFuture(false));
       return jumped.thenAccept(
           accepted -> roster.learn(roster.group(), accepted ? owed.carriedOut() : owed));
     }
@@ -640,7 +605,9 @@ public final class CoordinatorProcess implements AutoCloseable {
     private CompletableFuture<Boolean> skip() {
       CatalogImage before = replica.image();
       long nowMs = System.currentTimeMillis();
-      oldDisk.begin(before, Breaks.baseOfSkip(before, nowMs));
+      if (owedBreak() == 0 && !catchUp.hasCaughtUp()) { // Nodes rightly know more than a break.
+        oldDisk.begin(before, Breaks.baseOfSkip(before, nowMs));
+      }
       RecordBatch skip = Breaks.skip(before, nowMs);
       return log.append(Format.encode(new LogEntry.Planned(skip, nowMs)));
     }
@@ -689,11 +656,6 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public CompletableFuture<Boolean> confirm(long raftTerm) {
       return log.confirm(raftTerm).thenApply(_ -> true);
-    }
-
-    @Override
-    public long witnessed() {
-      return generation == null ? Long.MAX_VALUE : generation.witnessed();
     }
 
     @Override

@@ -62,11 +62,6 @@ final class PlannerLoop implements AutoCloseable {
     /** How many backups the committed catalog has been filled from since this process started. */
     long restores();
 
-    /** As in {@link DirectoryGeneration#witnessed}. A larger group counts no generations. */
-    default long witnessed() {
-      return Long.MAX_VALUE;
-    }
-
     default KeptStates keptStates() {
       return KeptStates.NONE;
     }

@@ -77,11 +77,6 @@ final class PlannerTerm {
           }
 
           @Override
-          public long witnessed() {
-            return around.witnessed();
-          }
-
-          @Override
           public boolean choosesFirstLevel() {
             return true;
           }

@@ -18,7 +18,24 @@ class AcknowledgementsTest {
   private static final Call.Saved SAVED = new Call.Saved(7, false);
 
   private Optional<String> noLease = Optional.empty();
-  private final Acknowledgements replies = new Acknowledgements(() -> noLease);
+  private final Acknowledgements replies = new Acknowledgements(() -> noLease, null);
+
+  private boolean hasStore = true;
+  private final CompletableFuture<Boolean> archived = new CompletableFuture<>();
+  private final Acknowledgements lone =
+      new Acknowledgements(
+          () -> noLease,
+          new Acknowledgements.Archive() {
+            @Override
+            public boolean hasStore() {
+              return hasStore;
+            }
+
+            @Override
+            public CompletableFuture<?> awaitCommitted() {
+              return archived;
+            }
+          });
 
   private static <R> Call<R> guarded(Call<R> call) {
     return new Call.Guarded<>(call, "key", WriteToken.FIRST);
@@ -55,6 +72,51 @@ class AcknowledgementsTest {
     duplicate.completeExceptionally(new TidemarkException(ErrorCode.DUPLICATE, "already saved"));
 
     assertThat(replied).map(AcknowledgementsTest::codeOf).containsOnly(ErrorCode.UNAVAILABLE);
+  }
+
+  private static CompletableFuture<Call.Saved> refusal(ErrorCode code) {
+    return CompletableFuture.failedFuture(new TidemarkException(code, "refused"));
+  }
+
+  @Test
+  void aReplyARepeatADuplicateAndADropWaitForTheArchive() {
+    var saved = lone.guard(CHANGE, () -> completedFuture(SAVED));
+    var repeat = lone.guard(CHANGE, () -> completedFuture(new Call.Saved(7, true)));
+    var duplicate = lone.guard(CHANGE, () -> refusal(ErrorCode.DUPLICATE));
+    var drop =
+        lone.guard(guarded(new Call.Drop("shop", false, false)), () -> completedFuture(null));
+    assertThat(List.of(saved, repeat, duplicate, drop)).noneMatch(CompletableFuture::isDone);
+
+    archived.complete(true);
+    assertThat(saved).isCompletedWithValue(SAVED);
+    assertThat(repeat).isCompleted();
+    assertThat(drop).isCompleted();
+    assertThat(codeOf(duplicate)).isEqualTo(ErrorCode.DUPLICATE);
+  }
+
+  @Test
+  void aStampAStatusAndARetryableRefusalDoNot() {
+    var stamp = new Call.Stamp(1, List.of(), false);
+    assertThat(lone.guard(new Call.Restamp(0, 1), () -> completedFuture(stamp))).isCompleted();
+    assertThat(lone.guard(new Call.Status("shop"), () -> completedFuture(null))).isCompleted();
+    assertThat(codeOf(lone.guard(CHANGE, () -> refusal(ErrorCode.OVERLOADED))))
+        .isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void theLeaseIsCheckedAfterTheArchiveHasTheChange() {
+    var reply = lone.guard(CHANGE, () -> completedFuture(SAVED));
+    noLease = Optional.of("no lease");
+    archived.complete(true);
+
+    assertThat(codeOf(reply)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void withoutAStoreALoneCoordinatorMakesNoChange() {
+    hasStore = false;
+
+    assertThat(codeOf(lone.guard(CHANGE, CompletableFuture::new))).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test

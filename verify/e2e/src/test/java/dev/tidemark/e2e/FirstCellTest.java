@@ -16,11 +16,16 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.ArchiveRelay;
+import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,8 +41,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A first cell that is copied, or replaced on the operator's word and comes back. No cell has a
- * store.
+ * A first cell that is copied, or replaced on the operator's word and comes back. No cell has
+ * marked a store.
  */
 class FirstCellTest {
   private static final String OPEN = "open";
@@ -46,7 +51,7 @@ class FirstCellTest {
 
   @TempDir Path dir;
   private final Map<String, String> addresses = new HashMap<>();
-  private final Map<String, CoordinatorProcess> running = new HashMap<>();
+  private final Map<String, Closer> running = new HashMap<>();
 
   @BeforeEach
   void startTwoCells() throws IOException {
@@ -82,7 +87,7 @@ class FirstCellTest {
 
   @AfterEach
   void stopAll() {
-    running.values().forEach(CoordinatorProcess::close);
+    running.values().forEach(Closer::close);
   }
 
   @Test
@@ -170,8 +175,9 @@ class FirstCellTest {
   }
 
   private void start(String name, Optional<String> first) throws IOException {
-    running.put(
-        name,
+    var parts = new Closer();
+    running.put(name, parts);
+    parts.own(
         CoordinatorProcess.start(
             new CoordinatorConfig(
                 "c1",
@@ -186,6 +192,15 @@ class FirstCellTest {
                     .map(to -> new CoordinatorConfig.Joining(name, List.of(address(to))))
                     .orElse(null),
                 Duration.ZERO)));
+
+    // A coordinator that has restarted waits for somebody to look for its archive.
+    Path folder = Files.createDirectories(dir.resolve(name + "-store"));
+    ObjectStore store = parts.own(ObjectStore.open(folder.toString()));
+    Wire wire = parts.own(new Wire("w1", 1, WireOptions.DEFAULT));
+    var relay = ArchiveRelay.to(store.archive(() -> {})::serve);
+    var link = parts.own(new CoordinatorLink(wire, List.of(address(name)), _ -> {}, relay));
+    link.keepNotes(store.tenancy()::exchangeNotes);
+    Reach.show(Reach.Kind.WORKER, wire, link);
   }
 
   /** Returns once that first cell has recognised it. */

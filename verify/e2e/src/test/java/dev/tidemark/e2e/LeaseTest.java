@@ -9,13 +9,16 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.FaultPlan;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** A group acknowledges rows only under its lease from the store. */
+/** What a group needs of the store before it acknowledges a row. */
 @Tag("slow")
 class LeaseTest {
   private static final String SHOP = "/v1/collections/shop";
@@ -52,6 +55,34 @@ class LeaseTest {
 
       setStoreFaults(cluster, FaultPlan.NONE);
       Eventually.holds(() -> http.post(SHOP + "/rows", "{\"id\": \"b\"}").ok());
+    }
+  }
+
+  @Test
+  void aGroupThatWaitsForTheStoreLosesNothingThoughAllItsDisksGoBack(@TempDir Path copies) {
+    try (LocalCluster cluster =
+        Clusters.named("acknowledge-store")
+            .nodes(1)
+            .arguments(Role.COORDINATOR, "--acknowledge=store")
+            .start()) {
+      var http = new Http(cluster.url());
+      http.put(SHOP, "{\"fields\": {}}").ok();
+      List<LocalProcess> members = cluster.processes(Role.COORDINATOR);
+      members.forEach(LocalProcess::pause);
+      members.forEach(each -> each.saveDisk(copies.resolve(each.id())));
+      members.forEach(LocalProcess::resume);
+      for (int row = 0; row < 5; row++) {
+        http.post(SHOP + "/rows", "{\"id\": \"%d\"}".formatted(row)).ok();
+      }
+      cluster.killAll();
+
+      members.forEach(each -> each.restoreDisk(copies.resolve(each.id())));
+      cluster.processes().forEach(LocalProcess::start);
+      cluster.nodes().forEach(LocalProcess::awaitReady);
+      Eventually.holds(
+          () ->
+              assertThat(http.post(SHOP + "/search", "{}").ok().get("total").asLong())
+                  .isEqualTo(5));
     }
   }
 

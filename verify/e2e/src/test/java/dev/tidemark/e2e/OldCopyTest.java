@@ -1,7 +1,6 @@
 package dev.tidemark.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,29 +10,22 @@ import dev.tidemark.api.Hit;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.coordinator.disk.GenerationFile;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
-import dev.tidemark.store.Tenancy;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +38,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** A lone coordinator is started on a copy of its directory that lacks the last writes. */
+/**
+ * A lone coordinator is started on a copy of its directory that lacks the last writes. It has
+ * acknowledged only what the archive has, so it catches up unless the store has gone back too.
+ */
 @Tag("slow")
 @EnabledOnOs(OS.LINUX)
 @Execution(ExecutionMode.CONCURRENT)
@@ -59,8 +54,6 @@ class OldCopyTest {
   private final Map<String, Process> running = new HashMap<>();
   private final String url = "http://127.0.0.1:" + nodePort;
   private final TidemarkClient client = TidemarkClient.builder(List.of(url)).build();
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private long lost;
   private long lostVersion;
 
@@ -82,102 +75,88 @@ class OldCopyTest {
   @AfterEach
   void stop() {
     client.close();
-    http.shutdownNow();
     List.copyOf(running.keySet()).forEach(this::kill);
   }
 
   @Test
-  void aCopyFromBeforeItsLastStartAcknowledgesNothingUntilTheLossIsAccepted() throws IOException {
+  void aCopyFromBeforeItsLastStartCatchesUpBesideARunningNode() throws IOException {
     kill("coordinator");
     copy();
     startCoordinator("c1");
     writeThreeMore();
     kill("coordinator");
+    startCoordinator("copy");
 
-    assertRefusesUntilTheLossIsAccepted();
+    assertHasEveryRow(write(4));
   }
 
+  /** The coordinator dies just after its last reply, and no process that knows more is left. */
   @Test
-  void norDoesOneOfItsLastRunThoughEveryNodeHasRestarted() throws IOException {
+  void soDoesOneFromTheLastMomentBeforeACrash() throws IOException {
     copyWhileItRuns();
-    writeThreeMore();
-    long copied = new GenerationFile(dir.resolve("copy/tally")).read();
-    Eventually.holds(() -> assertThat(Tenancy.generation(names("groups"))).isGreaterThan(copied));
+    for (int n = 1; n <= 3; n++) {
+      lost = client.write("shop", row(n).getBytes(UTF_8), "key" + n);
+    }
     kill("coordinator");
-    kill("node");
-    startNode();
-
-    assertRefusesUntilTheLossIsAccepted();
-  }
-
-  /** No worker runs until the copy is made, so its row is in the log, and it needs no file. */
-  @Test
-  void acceptingTheLossIsEnoughForACopyWhoseRowsAreInItsLog() throws IOException {
-    client.admin().drop("shop");
-    client.admin().create("shop", SHOP);
     kill("worker");
-    client.write("shop", "{\"id\": \"p0\"}".getBytes(UTF_8), "logged");
-    kill("coordinator");
-    Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
-    startCoordinator("c1");
     startWorker();
+
+    assertHasEveryRow(writeWithANewNode());
+    assertThat(client.write("shop", row(3).getBytes(UTF_8), "key3")).as("a repeat").isEqualTo(lost);
+  }
+
+  @Test
+  void acceptingTheLossOfADamagedLogKeepsWhatTheArchiveHas() throws IOException {
     writeThreeMore();
     kill("coordinator");
-    assertRefusesTwice(() -> {}, "it is an old copy");
-    assertGoesOnOnceTheLossIsAccepted();
+    copy();
+    try (Stream<Path> files = Files.walk(dir.resolve("copy/raft"))) {
+      for (Path file : files.filter(each -> each.toString().contains("/log_")).toList()) {
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 100));
+      }
+    }
+    assertRefusesTwice("is damaged");
+    Files.createFile(dir.resolve("copy/accept-loss"));
+    startCoordinator("copy");
+
+    assertHasEveryRow(write(4));
   }
 
   @Test
-  void theArchiveStopsACopyThatTheNotesMissAndTheRightDirectoryStillStarts() throws IOException {
-    Path obstacle = blockNotes();
+  void nothingIsAcknowledgedThatTheArchiveLacksNorOnACopyThatCannotReadIt() throws IOException {
+    var node = new Http(URI.create(url));
     copyWhileItRuns();
     writeThreeMore();
-    var node = new Http(URI.create(url));
-    Eventually.holds(
-        () -> assertThat(node.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+    Path archive = dir.resolve("store/archive");
+    Path aside = Files.move(archive, dir.resolve("aside"));
+    Files.createSymbolicLink(archive, archive);
+    Http.Reply refusal = node.post("/v1/collections/shop/rows", row(4));
+    assertThat(refusal.status()).isEqualTo(503);
+    assertThat(refusal.body()).contains("only once the store has a change");
+    node.get("/v1/cluster").ok();
+
     kill("coordinator");
-    kill("node");
-    unblockNotes(obstacle);
-    startNode();
-
-    assertAcknowledgesNothing("it is an old copy, since the archive");
-
-    startCoordinator("c1");
-    assertThat(search(write(4)).hits()).hasSize(5);
-  }
-
-  /** The last write comes just after a part of the archive, so the next is not due for a second. */
-  @Test
-  void soItDoesOneFromTheLastSecondBeforeACleanStop() throws IOException {
-    Path obstacle = blockNotes();
-    write(1);
-    var node = new Http(URI.create(url));
-    client.write("shop", "{\"id\": \"p2\"}".getBytes(UTF_8), "copied");
+    startCoordinator("copy");
     Eventually.holds(
-        () -> assertThat(node.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
-    copyWhileItRuns();
-    client.write("shop", "{\"id\": \"p3\"}".getBytes(UTF_8), "last");
-    Process coordinator = running.remove("coordinator");
-    coordinator.destroy();
-    coordinator.onExit().join();
-    kill("node");
-    unblockNotes(obstacle);
-    startNode();
+        () -> assertThat(dir.resolve("copy.log")).content().contains("first read its archive"));
+    assertThat(node.post("/v1/collections/shop/search", "{}").status()).isEqualTo(503);
 
-    assertAcknowledgesNothing("it is an old copy, since the archive");
+    Files.delete(archive);
+    Files.move(aside, archive);
+    assertHasEveryRow(write(4));
   }
 
   @Test
-  void aRunningNodeStopsItThoughTheStoreShowsNothing() throws IOException {
-    loseWritesThatTheStoreNeverHeardOf();
+  void aRunningNodeStopsItThoughTheStoreHasGoneBackToo() throws IOException {
+    loseWritesFromTheStoreToo();
 
-    assertRefusesTwice(() -> {}, "it is an old copy, since node n1");
+    assertRefusesTwice("it is an old copy, since node n1");
     assertGoesOnOnceTheLossIsAccepted();
   }
 
   @Test
   void anOperatorsWordMakesNumbersJumpThoughNothingShowsTheLoss() throws IOException {
-    loseWritesThatTheStoreNeverHeardOf();
+    loseWritesFromTheStoreToo();
     Files.createFile(dir.resolve("copy/accept-loss"));
 
     assertThat(writeWithANewNode()).isGreaterThan(lost);
@@ -185,7 +164,7 @@ class OldCopyTest {
 
   @Test
   void numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore() throws IOException {
-    loseWritesThatTheStoreNeverHeardOf();
+    loseWritesFromTheStoreToo();
 
     assertThat(writeWithANewNode()).as("a number that was never given out").isGreaterThan(lost);
     assertThat(search(0).version()).isGreaterThan(lostVersion);
@@ -193,37 +172,23 @@ class OldCopyTest {
   }
 
   @Test
-  @KnownBug(id = "LOG-21", fails = "the acknowledged rows")
-  void aCopyThatNothingShowsDoesNotGoOnWithoutAcknowledgedWrites() throws IOException {
-    loseWritesThatTheStoreNeverHeardOf();
-
-    assertThat(search(writeWithANewNode()).hits()).as("the acknowledged rows").hasSize(5);
-  }
-
-  @Test
-  void aCopyThatNothingShowsStillFindsItsSegmentsAndItsStamp() throws IOException {
-    Path obstacle = blockNotes();
+  void aCopyFindsItsWayThoughItsSegmentsAndItsStampAreDeleted() throws IOException {
     copyWhileItRuns();
     client.admin().drop("shop");
     client.admin().create("shop", SHOP);
-    // A turn of the stamp removes older ones, and two take longer than unused files usually stay.
-    var stamps = new HashSet<>(names("stamps"));
-    int before = stamps.size();
+    List<String> copied = names("stamps");
     Eventually.holds(
         () -> {
           seal("p1");
-          stamps.addAll(names("stamps"));
-          assertThat(stamps).hasSizeGreaterThan(before + 2);
+          assertThat(names("stamps")).doesNotContainAnyElementsOf(copied);
         });
     kill("coordinator");
     kill("node");
     Trees.delete(dir.resolve("n1"));
-    unblockNotes(obstacle);
-    hideArchive();
     startCoordinator("copy");
     startNode();
 
-    assertThat(search(seal("p4")).hits()).extracting(Hit::id).containsExactlyInAnyOrder("p0", "p4");
+    assertThat(search(seal("p4")).hits()).extracting(Hit::id).containsExactlyInAnyOrder("p1", "p4");
   }
 
   @Test
@@ -246,30 +211,17 @@ class OldCopyTest {
     assertThatThrownBy(() -> search(change)).hasMessageContaining("change " + change + " is lost");
   }
 
-  private void assertRefusesUntilTheLossIsAccepted() throws IOException {
-    assertAcknowledgesNothing("it is an old copy");
-    putDeletedFilesBack();
-    assertGoesOnOnceTheLossIsAccepted();
+  private void assertHasEveryRow(long change) {
+    assertThat(change).isGreaterThan(lost);
+    assertThat(search(change).hits())
+        .extracting(Hit::id)
+        .containsExactlyInAnyOrder("p0", "p1", "p2", "p3", "p4");
   }
 
-  private void assertAcknowledgesNothing(String why) throws IOException {
-    var replies = new ArrayList<CompletableFuture<Integer>>();
-    assertRefusesTwice(
-        () -> {
-          replies.add(sendRowFour());
-          assertThat(replies).map(reply -> reply.getNow(0)).doesNotContain(200);
-        },
-        why);
-  }
-
-  private void assertRefusesTwice(Runnable meanwhile, String why) throws IOException {
+  private void assertRefusesTwice(String why) throws IOException {
     for (int start = 0; start < 2; start++) {
       Process coordinator = startCoordinator("copy");
-      Eventually.holds(
-          () -> {
-            meanwhile.run();
-            assertThat(coordinator.isAlive()).as("running").isFalse();
-          });
+      Eventually.holds(() -> assertThat(coordinator.isAlive()).as("running").isFalse());
       assertThat(dir.resolve("copy.log")).content().contains(why, "accept-loss");
     }
   }
@@ -284,16 +236,6 @@ class OldCopyTest {
     assertThat(found.version()).isGreaterThan(lostVersion);
   }
 
-  /** The status of one attempt, or 0 if it gets no reply. */
-  private CompletableFuture<Integer> sendRowFour() {
-    var request =
-        HttpRequest.newBuilder(URI.create(url + "/v1/collections/shop/rows"))
-            .header("Content-Type", "application/x-ndjson")
-            .POST(HttpRequest.BodyPublishers.ofString("{\"id\": \"p4\", \"n\": 4}\n"));
-    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
-        .handle((reply, _) -> reply == null ? 0 : reply.statusCode());
-  }
-
   private void copyWhileItRuns() {
     List<ProcessHandle> coordinator = List.of(running.get("coordinator").toHandle());
     LocalProcess.signal(coordinator, "STOP");
@@ -301,21 +243,8 @@ class OldCopyTest {
     LocalProcess.signal(coordinator, "CONT");
   }
 
-  /** It also backs up the collection's files, which a later compaction may delete. */
   private void copy() {
     Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
-    List<ProcessHandle> worker = List.of(running.get("worker").toHandle());
-    LocalProcess.signal(worker, "STOP");
-    Trees.copy(dir.resolve("store/1"), dir.resolve("files"));
-    LocalProcess.signal(worker, "CONT");
-  }
-
-  private void putDeletedFilesBack() throws IOException {
-    try (Stream<Path> files = Files.list(dir.resolve("files"))) {
-      for (Path file : files.toList()) {
-        Files.move(file, dir.resolve("store/1").resolve(file.getFileName()), ATOMIC_MOVE);
-      }
-    }
   }
 
   private void writeThreeMore() {
@@ -325,42 +254,17 @@ class OldCopyTest {
     lostVersion = client.search("shop", SearchRequest.builder().minChange(lost).build()).version();
   }
 
-  private void loseWritesThatTheStoreNeverHeardOf() throws IOException {
-    Path obstacle = blockNotes();
-    copyWhileItRuns();
-    writeThreeMore();
-    kill("coordinator");
-    unblockNotes(obstacle);
-    hideArchive();
-  }
-
-  /**
-   * A slow process could still write a note that the dead coordinator had asked for, and the store
-   * would show the loss after all. The node has to stay, so it must first have given a call up.
-   */
-  private void unblockNotes(Path obstacle) throws IOException {
+  /** No worker runs meanwhile, so the store's stamp and segments stay as the copy knows them. */
+  private void loseWritesFromTheStoreToo() throws IOException {
     kill("worker");
-    if (running.containsKey("node")) {
-      assertThat(new Http(URI.create(url)).get("/v1/collections/shop").status()).isEqualTo(503);
+    copyWhileItRuns();
+    for (int n = 1; n <= 3; n++) {
+      lost = client.write("shop", row(n).getBytes(UTF_8), "key" + n);
     }
-    Files.delete(obstacle);
-    startWorker();
-  }
-
-  /**
-   * Draws out the second between two notes. Each exchange of them first reads one name, where this
-   * leaves a link to itself. The rest of the store works.
-   */
-  private Path blockNotes() throws IOException {
-    Path groups = dir.resolve("store/groups");
-    Eventually.holds(() -> assertThat(groups).isDirectoryContaining("glob:**.tally-0"));
-    Eventually.holds(() -> assertThat(dir.resolve("store/clusters")).isNotEmptyDirectory());
-    Path link = groups.resolve(names("clusters").getFirst() + "." + Tenancy.EVICTED);
-    return Files.createSymbolicLink(link, link);
-  }
-
-  private void hideArchive() throws IOException {
+    lostVersion = search(lost).version();
+    kill("coordinator");
     Files.move(dir.resolve("store/histories"), dir.resolve("hidden"));
+    startWorker();
   }
 
   private List<String> names(String folder) throws IOException {
@@ -377,7 +281,11 @@ class OldCopyTest {
   }
 
   private long write(int n) {
-    return write("{\"id\": \"p%d\", \"n\": %d}".formatted(n, n));
+    return write(row(n));
+  }
+
+  private static String row(int n) {
+    return "{\"id\": \"p%d\", \"n\": %d}".formatted(n, n);
   }
 
   /** Too large for the tail, so a worker uploads it. */

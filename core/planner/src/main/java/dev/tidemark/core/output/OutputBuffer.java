@@ -31,14 +31,6 @@ public final class OutputBuffer {
 
     void send(String peer, ToPeer message);
 
-    /**
-     * No catalog from before this position can come back unnoticed. A lone coordinator's can, on an
-     * older copy of its directory, until the store has heard of a later one.
-     */
-    default long witnessed() {
-      return Long.MAX_VALUE;
-    }
-
     /** Whether the shell gives a new cluster its feature level, by a {@code Call.Upgrade}. */
     default boolean choosesFirstLevel() {
       return false;
@@ -141,9 +133,12 @@ public final class OutputBuffer {
     return committedPosition + inFlight.size() + ended.size() + (records.isEmpty() ? 0 : 1);
   }
 
-  /** Whether what only catalogs from before {@code position} name may be deleted from the store. */
+  /**
+   * Whether the archive has come this far. Coordinators on older disks then catch up from it, so
+   * what only earlier catalogs name may be deleted from the store.
+   */
   public boolean isWitnessed(long position) {
-    return position <= io.witnessed();
+    return position <= io.keptStates().releasedThrough();
   }
 
   public boolean choosesFirstLevel() {

@@ -47,6 +47,7 @@ public final class ArchiveService implements AutoCloseable {
   private final UnarchivedLog log;
   private final RelayedStore store;
   private final Archiver archiver;
+  private final ArchiveWaits waits;
   private final FormerTenant formerTenant;
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable String lastFailure;
@@ -56,6 +57,7 @@ public final class ArchiveService implements AutoCloseable {
     this.host = host;
     this.reach = reach;
     this.log = log;
+    waits = new ArchiveWaits(log, () -> System.nanoTime() / 1_000_000);
     store = new RelayedStore(reach);
     formerTenant = new FormerTenant(store.early(0));
     archiver = new Archiver(host, store, log, history, System::currentTimeMillis);
@@ -63,15 +65,18 @@ public final class ArchiveService implements AutoCloseable {
 
   /** Starts its threads. {@code others} gives the addresses of the group's other members. */
   public void start(Wire wire, Supplier<List<String>> others) {
-    repeat("archive-log", archiver::ship);
-    repeat("archive-snapshots", archiver::maintain);
+    repeat("archive-log", waits::rest, () -> archiver.ship(!waits.isEmpty()));
+    repeat("archive-snapshots", Thread::sleep, archiver::maintain);
     repeat(
         "former-tenant",
+        Thread::sleep,
         () -> {
           if (!log.hasAnythingToArchive() && !reach.count().equals(Reach.Count.NONE)) {
             formerTenant.look(host.cluster());
           }
         });
+    Runnable settle = () -> waits.settle(lastFailure); // All those threads may hang in the store.
+    var _ = Periodic.schedule(wire.eventLoop(), settle, 0, STEP_MS, TimeUnit.MILLISECONDS);
     Runnable tell =
         () ->
             archiver
@@ -118,6 +123,11 @@ public final class ArchiveService implements AutoCloseable {
     return handlers.receive(PROGRESS, (_, news) -> log.adopt(news));
   }
 
+  /** Has the archive take every change that is committed now, at once, and completes then. */
+  public CompletableFuture<?> awaitCommitted() {
+    return waits.add();
+  }
+
   public KeptStates keptStates() {
     return archiver;
   }
@@ -158,12 +168,21 @@ public final class ArchiveService implements AutoCloseable {
     void run() throws IOException;
   }
 
-  private void repeat(String name, Step step) {
+  private interface Rest {
+    void take(long ms) throws InterruptedException;
+  }
+
+  private void repeat(String name, Rest rest, Step step) {
     Runnable loop =
         () -> {
           try {
             while (true) {
-              Thread.sleep(succeeds(step) ? STEP_MS : RETRY_MS);
+              if (succeeds(step)) {
+                waits.settle(lastFailure);
+                rest.take(STEP_MS);
+              } else {
+                Thread.sleep(waits.isEmpty() ? RETRY_MS : STEP_MS);
+              }
             }
           } catch (InterruptedException _) {
             // Closed.

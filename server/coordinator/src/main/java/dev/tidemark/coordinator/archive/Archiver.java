@@ -117,15 +117,19 @@ public final class Archiver implements KeptStates {
         : Optional.empty();
   }
 
-  /** Writes the next part of the log, if one is due. */
   void ship() throws IOException {
+    ship(false);
+  }
+
+  /** Writes the next part of the log, if a reply waits for it or it is due. */
+  void ship(boolean isAwaited) throws IOException {
     Optional<ArchiveProgress> evicted = log.progress().filter(_ -> host.isWindingUp());
     if (evicted.isPresent()) {
       shipRest(evicted.get().generation()); // The restore then has all that was acknowledged.
     }
     Optional<UnarchivedLog.Shipment> due =
         ownProgress()
-            .filter(_ -> hasPassed(SHIP_EVERY_MS, shippedAtMs) || log.fillsAFile())
+            .filter(_ -> isAwaited || hasPassed(SHIP_EVERY_MS, shippedAtMs) || log.fillsAFile())
             .flatMap(progress -> log.next(progress.generation()));
     if (due.isPresent()) {
       shippedAtMs = unixTimeMs.getAsLong();

@@ -72,7 +72,7 @@ final class ReservedRoom implements ArchiveStore {
     if (log.lastUnarchivedDrop() > 0) {
       return;
     }
-    if (isBroached) { // A lone coordinator's deletes also wait for a note, which needs room too.
+    if (isBroached) {
       keepOnly(0, filesHeld());
       isBroached = false;
     }

@@ -232,7 +232,12 @@ public final class UnarchivedLog {
 
   /** The position up to which the generation has every change, or 0. */
   synchronized long archivedThrough(Generation generation) {
-    if (progressOf(generation).isEmpty()) {
+    return progressOf(generation).isEmpty() ? 0 : archivedThrough();
+  }
+
+  /** The same in whichever generation. A cluster that has never had a collection lacks nothing. */
+  synchronized long archivedThrough() {
+    if (progress == null && hasHadCollections) {
       return 0;
     }
     return changes.isEmpty() ? position() : changes.getFirst().end().position() - 1;

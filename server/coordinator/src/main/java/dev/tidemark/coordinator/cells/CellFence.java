@@ -97,7 +97,7 @@ public final class CellFence {
     if (retired && !(call instanceof Call.Cluster)) {
       return new TidemarkException(ErrorCode.UNAVAILABLE, RETIRED);
     }
-    if (isNeededToMend(Call.unguarded(call)) && !eviction.withholds(Call.unguarded(call))) {
+    if (isNeededToMend(Call.unguarded(call))) {
       return null;
     }
     Optional<String> storeless = eviction.obstacle();
@@ -141,16 +141,13 @@ public final class CellFence {
   /**
    * Whether the planner's messages may go out. Nodes answer searches that carry a version without
    * asking, which is safe in a replaced cell only while its versions are below its successor's. A
-   * break raises them to the time of day, so no node may hear of one before the fence is open. Nor
-   * may one hear from a lone coordinator that has yet to look in the store, as its catalog may be
-   * an old copy.
+   * break raises them to the time of day, so no node may hear of one before the fence is open.
    */
   public boolean passes(ToPeer message) {
     if (message instanceof ToPeer.Leading) {
       return true;
     }
-    return !eviction.isHeld()
-        && (!(hasUnseenSkip || cells().hasUnseenBreak()) || isAlone() || isCleared());
+    return !(hasUnseenSkip || cells().hasUnseenBreak()) || isAlone() || isCleared();
   }
 
   /** A skip raises versions as a break does, so {@link #passes} hides it too. */

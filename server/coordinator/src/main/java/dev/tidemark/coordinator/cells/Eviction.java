@@ -2,16 +2,13 @@ package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Witness;
-import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ForgottenCell;
-import dev.tidemark.store.LeaseNote;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.Failures;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,21 +24,19 @@ import org.slf4j.LoggerFactory;
  * Stops a cluster whose store a restore has given to another. Small writes need no store, so it
  * would otherwise go on acknowledging them until its {@link StoreLease} ends (EvictedClusterTest).
  *
- * <p>The restore leaves a note where a group that has restarted looks before it does anything. A
- * lone coordinator is made to look too, and one that runs looks every few seconds. A place without
- * the cluster's mark has none of its notes, so a look at one does not count (EvictionTest).
+ * <p>The restore leaves a note where a group that has restarted looks before it does anything. One
+ * that runs looks every few seconds. A place without the cluster's mark has none of its notes, so a
+ * look at one does not count (EvictionTest).
  *
  * <p>Coordinators that were paused, and taken for gone, would confirm searches between waking and
- * their next look (AssumedStoppedTest). So one that has started or slept is <em>unsure</em>, and
- * answers nothing until it has looked, or has heard from a member that is sure. Only a group that
- * has slept as a whole thus needs the store. Knowing of no store makes nobody sure but a founder,
- * since an empty directory knows of none either (EvictionTest).
+ * their next look (EvictionTest). So one that has started or slept is <em>unsure</em>, and answers
+ * nothing until it has looked, or has heard from a member that is sure. Only a group that has slept
+ * as a whole thus needs the store. Knowing of no store makes nobody sure but a founder, since an
+ * empty directory knows of none either (EvictionTest).
  */
 public final class Eviction implements Witness {
-  /** A restore finds coordinators silent for this long before it takes them for gone. */
-  public static final Duration SILENCE = ObjectStore.CLAIM_PERIOD.multipliedBy(2);
-
-  static final long SLEEP_MS = SILENCE.minusSeconds(1).toMillis();
+  /** A longer gap in a clock is a sleep. */
+  static final long SLEEP_MS = 5_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Eviction.class);
 
@@ -57,7 +52,6 @@ public final class Eviction implements Witness {
   private final Witness store;
   private final StoreLease lease;
   private final BooleanSupplier hasStore;
-  private final BooleanSupplier mustLookFirst;
   private final SleepDetector sleep;
 
   // Guarded by this.
@@ -78,19 +72,13 @@ public final class Eviction implements Witness {
    * Has yet to look.
    *
    * @param hasStore whether the cluster has marked one
-   * @param mustLookFirst whether this is a lone coordinator that has restarted, and may have one
    */
   public Eviction(
-      Witness store,
-      StoreLease lease,
-      BooleanSupplier hasStore,
-      BooleanSupplier mustLookFirst,
-      List<LongSupplier> clocks) {
+      Witness store, StoreLease lease, BooleanSupplier hasStore, List<LongSupplier> clocks) {
     this.sleep = new SleepDetector(clocks, SLEEP_MS);
     this.store = store;
     this.lease = lease;
     this.hasStore = hasStore;
-    this.mustLookFirst = mustLookFirst;
   }
 
   /** The notes about replaced members. It fails for an evicted group, which thus never starts. */
@@ -110,9 +98,7 @@ public final class Eviction implements Witness {
               if (all.contains(Tenancy.MARKED)) {
                 becomeSure(asked);
               }
-              return all.stream()
-                  .filter(note -> !note.equals(Tenancy.MARKED) && LeaseNote.parse(note).isEmpty())
-                  .toList();
+              return all.stream().filter(note -> !note.equals(Tenancy.MARKED)).toList();
             });
   }
 
@@ -136,7 +122,7 @@ public final class Eviction implements Witness {
   void tick(long group, List<Member> members, long nowMs) {
     boolean marked = hasStore.getAsBoolean(); // Asking saves the news.
     lease.tick(marked);
-    boolean isUrgent = isHeld() || (marked && (!isSure() || lease.isRunningOut()));
+    boolean isUrgent = marked && (!isSure() || lease.isRunningOut());
     if (evicted || (nowMs < dueMs && !isUrgent)) {
       return;
     }
@@ -248,21 +234,6 @@ public final class Eviction implements Witness {
     }
   }
 
-  boolean isHeld() {
-    return !looked && mustLookFirst.getAsBoolean();
-  }
-
-  /**
-   * Whether the call's answer must wait for the first look, though mending needs it. An old copy
-   * would have a worker mark and stamp the store afresh, and so take it from the right directory
-   * ({@code LoneStartTest}).
-   */
-  boolean withholds(Call<?> call) {
-    return isHeld()
-        && (call instanceof Call.Restamp
-            || (call instanceof Call.WhichStore && !hasStore.getAsBoolean()));
-  }
-
   /** Why the cluster's processes must stop serving, if they must. */
   @Nullable String whyEvicted() {
     return evicted ? EVICTED : null;
@@ -273,13 +244,11 @@ public final class Eviction implements Witness {
     if (evicted) {
       return Optional.of(EVICTED);
     }
-    if (!isHeld() && (isSure() || !hasStore.getAsBoolean())) {
+    if (isSure() || !hasStore.getAsBoolean()) {
       return Optional.empty();
     }
     return Optional.of(
-        "the coordinator has %s, and must first look in the store: %s"
-            .formatted(
-                isHeld() ? "restarted" : "been down",
-                Objects.requireNonNullElse(misplaced, "no query node or worker has yet")));
+        "the coordinator has been down, and must first look in the store: %s"
+            .formatted(Objects.requireNonNullElse(misplaced, "no query node or worker has yet")));
   }
 }

@@ -64,11 +64,6 @@ public final class DataDirectory implements Closeable {
     return root.resolve("diverged");
   }
 
-  /** Its file keeps the name that it had in 0.5.0. */
-  public GenerationFile generation() {
-    return new GenerationFile(root.resolve("tally"));
-  }
-
   /** Left by a lone member whose nodes or store knew more than its log. It says what they knew. */
   public Path old() {
     return root.resolve("old");

@@ -14,19 +14,13 @@ import java.util.function.LongSupplier;
 public final class MarkFile {
   private final Path file;
   private final LongSupplier catalog;
-  private final boolean knownAtStart;
   private boolean known;
 
   /** {@code catalog} gives the mark that is committed, or 0. */
   public MarkFile(Path file, LongSupplier catalog) {
     this.file = file;
     this.catalog = catalog;
-    knownAtStart = Files.exists(file);
-    known = knownAtStart;
-  }
-
-  public boolean wasKnownAtStart() {
-    return knownAtStart;
+    known = Files.exists(file);
   }
 
   /** Whether the cluster has marked a store. It saves that when it is news. */

@@ -74,7 +74,7 @@ public final class SeatNotes implements Witness {
   private CompletableFuture<List<String>> seat(long group, List<Member> holders, List<String> all) {
     List<Member> ever = membersIn(all);
     List<String> left = names(LEFT, ever.stream().filter(each -> isReplaced(each, ever)).toList());
-    var added = new ArrayList<>(all.stream().filter(SeatNotes::isReplacement).toList());
+    var added = new ArrayList<>(all.stream().filter(Witness::isReplacement).toList());
     added.addAll(left);
     added.addAll(names(SEATED, holders.stream().filter(each -> !isReplaced(each, ever)).toList()));
     return store
@@ -90,7 +90,7 @@ public final class SeatNotes implements Witness {
   }
 
   private List<Member> membersIn(List<String> notes) {
-    Stream<Member> later = notes.stream().filter(SeatNotes::isReplacement).map(Witness::parse);
+    Stream<Member> later = notes.stream().filter(Witness::isReplacement).map(Witness::parse);
     return Stream.concat(founders.stream(), later).toList();
   }
 
@@ -106,10 +106,6 @@ public final class SeatNotes implements Witness {
     return members.stream()
         .map(member -> kind + (member.generation() == 0 ? member.id() : Witness.note(member)))
         .toList();
-  }
-
-  private static boolean isReplacement(String note) {
-    return Character.isDigit(note.charAt(0));
   }
 
   private static boolean isSeatNote(String note) {

@@ -16,11 +16,17 @@ public interface Witness {
   default CompletableFuture<List<Member>> consult(long group, List<Member> members) {
     List<String> notes =
         members.stream().filter(m -> m.generation() > 0).map(Witness::note).toList();
-    return exchange(group, notes).thenApply(all -> all.stream().map(Witness::parse).toList());
+    return exchange(group, notes)
+        .thenApply(all -> all.stream().filter(Witness::isReplacement).map(Witness::parse).toList());
   }
 
   static String note(Member replacement) {
     return replacement.generation() + " " + replacement;
+  }
+
+  /** The group has notes of other kinds too. */
+  static boolean isReplacement(String note) {
+    return Character.isDigit(note.charAt(0));
   }
 
   static Member parse(String note) {

@@ -29,8 +29,7 @@ class CellFenceTest {
       new CellFence(
           () -> term,
           List.of(() -> steadyMs, () -> wallMs),
-          EvictionTest.evictionOf(
-              (_, _) -> new CompletableFuture<>(), () -> false, () -> false, List.of()));
+          EvictionTest.evictionOf((_, _) -> new CompletableFuture<>(), () -> false, List.of()));
 
   @BeforeEach
   void join() {
@@ -130,7 +129,7 @@ class CellFenceTest {
     assertThat(fence.whyObsolete()).get().asString().contains("in this first cell's place");
 
     var notes = new CompletableFuture<List<String>>();
-    var eviction = EvictionTest.evictionOf((_, _) -> notes, () -> true, () -> true, List.of());
+    var eviction = EvictionTest.evictionOf((_, _) -> notes, () -> true, List.of());
     var lone = new CellFence(() -> term, List.of(), eviction);
     eviction.tick(7, List.of(), 0);
     assertThat(lone.whyObsolete()).isEmpty();
@@ -170,19 +169,6 @@ class CellFenceTest {
 
     fence.learn(new Cells(CellId.FIRST, 2, List.of(self, new Cells.Member(east, List.of(), true))));
     assertThat(answers()).isTrue();
-  }
-
-  @Test
-  void noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore() {
-    var notes = new CompletableFuture<List<String>>();
-    var eviction = EvictionTest.evictionOf((_, _) -> notes, () -> true, () -> true, List.of());
-    var lone = new CellFence(() -> term, List.of(), eviction);
-    var command = new ToPeer.Open(Session.NONE, 1);
-    eviction.tick(7, List.of(), 0);
-    assertThat(lone.passes(command)).isFalse();
-
-    notes.complete(List.of(Tenancy.MARKED));
-    assertThat(lone.passes(command)).isTrue();
   }
 
   @Test

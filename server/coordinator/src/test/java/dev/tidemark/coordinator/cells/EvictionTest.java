@@ -30,15 +30,15 @@ public class EvictionTest {
 
   /** Its lease has a clock that stands still, and so never ends. */
   public static Eviction evictionOf(
-      Witness store, BooleanSupplier hasStore, BooleanSupplier isHeld, List<LongSupplier> clocks) {
+      Witness store, BooleanSupplier hasStore, List<LongSupplier> clocks) {
     var lease =
         new StoreLease(store, new LeaseNote("c1", LeaseNote.DEFAULT), List.of(() -> 0), () -> 0);
-    return new Eviction(store, lease, hasStore, isHeld, clocks);
+    return new Eviction(store, lease, hasStore, clocks);
   }
 
   @Test
   void aRunningClusterGoesOnWithoutItsStoreButNotOnceThatIsAnothers() {
-    var eviction = evictionOf((_, _) -> notes, () -> true, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> notes, () -> true, List.of());
     notes = completedFuture(List.of(Tenancy.MARKED));
     eviction.tick(7, List.of(), 0);
     notes = DOWN;
@@ -63,7 +63,6 @@ public class EvictionTest {
               return notes;
             },
             () -> true,
-            () -> false,
             List.of());
     List<Member> replaced = List.of(new Member("c1", "a:1", 1));
     List<String> record = List.of("1 c1=a:1");
@@ -83,31 +82,18 @@ public class EvictionTest {
   }
 
   @Test
-  void aLoneCoordinatorThatHasRestartedLooksBeforeItAnswers() {
-    var eviction = evictionOf((_, _) -> notes, () -> true, () -> true, List.of());
-    eviction.tick(7, List.of(), 0);
-    assertThat(eviction.obstacle()).isPresent();
-
-    notes = completedFuture(List.of(Tenancy.MARKED));
-    eviction.tick(7, List.of(), 1);
-    assertThat(eviction.obstacle()).isEmpty();
-  }
-
-  @Test
   void aBareMountPointDoesNotSayThatNoMemberWasReplacedUnlessThereIsNoStoreYet() {
     notes = completedFuture(List.of());
-    assertThat(
-            evictionOf((_, _) -> notes, () -> false, () -> false, List.of()).exchange(7, List.of()))
+    assertThat(evictionOf((_, _) -> notes, () -> false, List.of()).exchange(7, List.of()))
         .isCompletedWithValue(List.of());
-    assertThat(
-            evictionOf((_, _) -> notes, () -> true, () -> false, List.of()).exchange(7, List.of()))
+    assertThat(evictionOf((_, _) -> notes, () -> true, List.of()).exchange(7, List.of()))
         .isCompletedExceptionally();
   }
 
   @Test
   void oneThatHasSleptAnswersOnlyAfterALookThatBeganSince() {
     var clock = new AtomicLong();
-    var eviction = evictionOf((_, _) -> notes, () -> true, () -> false, List.of(clock::get));
+    var eviction = evictionOf((_, _) -> notes, () -> true, List.of(clock::get));
     notes = new CompletableFuture<>();
     eviction.tick(7, List.of(), 0);
     clock.addAndGet(Eviction.SLEEP_MS);
@@ -123,7 +109,7 @@ public class EvictionTest {
 
   @Test
   void oneThatIsUpgradedDuringAStoreOutageAnswersThoughTheOthersDoNotKnowTheQuestion() {
-    var eviction = evictionOf((_, _) -> DOWN, () -> true, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> DOWN, () -> true, List.of());
     eviction.tick(7, List.of(), 0);
     eviction.askIfUnsure(() -> UNKNOWN_QUESTION);
     assertThat(eviction.obstacle()).as("an upgraded member's obstacle").isEmpty();
@@ -132,7 +118,7 @@ public class EvictionTest {
   @Test
   void aSilentMemberVouchesForNobodyAndAnOldOneForNobodyWhoHasSlept() {
     var clock = new AtomicLong();
-    var eviction = evictionOf((_, _) -> DOWN, () -> true, () -> false, List.of(clock::get));
+    var eviction = evictionOf((_, _) -> DOWN, () -> true, List.of(clock::get));
     eviction.askIfUnsure(() -> failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, "down")));
     assertThat(eviction.obstacle()).isPresent();
 
@@ -144,7 +130,7 @@ public class EvictionTest {
   @Test
   void oneOnAnEmptyDirectoryIsNotSureBeforeItHasSeenTheMarkedStore() {
     var hasCaughtUp = new AtomicBoolean();
-    var eviction = evictionOf((_, _) -> notes, hasCaughtUp::get, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> notes, hasCaughtUp::get, List.of());
     eviction.tick(7, List.of(), 0);
     notes = completedFuture(List.of()); // A bare mount point.
     eviction.tick(7, List.of(), 10_000);
@@ -160,7 +146,7 @@ public class EvictionTest {
   @Test
   void aFounderIsSureUntilItSleeps() {
     var clock = new AtomicLong();
-    var eviction = evictionOf((_, _) -> DOWN, () -> false, () -> false, List.of(clock::get));
+    var eviction = evictionOf((_, _) -> DOWN, () -> false, List.of(clock::get));
     eviction.founded();
     assertThat(eviction.isSure()).isTrue();
 
@@ -172,7 +158,7 @@ public class EvictionTest {
 
   @Test
   void withoutTheStoreItTakesTheWordOfAMemberThatIsSure() {
-    var eviction = evictionOf((_, _) -> DOWN, () -> true, () -> false, List.of());
+    var eviction = evictionOf((_, _) -> DOWN, () -> true, List.of());
     eviction.tick(7, List.of(), 0);
     eviction.askIfUnsure(() -> completedFuture(false));
     assertThat(eviction.obstacle()).isPresent();

@@ -175,7 +175,7 @@ class StoreLeaseTest {
     assertThat(lease.obstacle()).isPresent();
     renew(lease);
     assertThat(lease.obstacle()).isEmpty();
-    assertThat(store.tenancy().lease(GROUP)).contains(Duration.ofSeconds(600));
+    assertThat(store.tenancy().lease(GROUP)).contains(Duration.ofMinutes(10));
   }
 
   @Test
@@ -199,11 +199,11 @@ class StoreLeaseTest {
     renew(restarted);
     pass(599_000);
     renew(restarted);
-    assertThat(store.tenancy().lease(GROUP)).contains(Duration.ofSeconds(600));
+    assertThat(store.tenancy().lease(GROUP)).contains(Duration.ofMinutes(10));
 
     pass(1_000);
     renew(restarted);
-    assertThat(store.tenancy().lease(GROUP)).contains(Duration.ofSeconds(60));
+    assertThat(store.tenancy().lease(GROUP)).contains(Duration.ofMinutes(1));
   }
 
   static IntStream seeds() {

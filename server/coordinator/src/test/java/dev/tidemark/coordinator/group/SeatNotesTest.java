@@ -106,7 +106,7 @@ class SeatNotesTest {
 
   private List<Member> consult(Member... replacements) {
     var notes = new SeatNotes(this::exchange, FOUNDERS, () -> blank);
-    return EvictionTest.evictionOf(notes, () -> true, () -> false, List.of())
+    return EvictionTest.evictionOf(notes, () -> true, List.of())
         .consult(GROUP, List.of(replacements))
         .join();
   }

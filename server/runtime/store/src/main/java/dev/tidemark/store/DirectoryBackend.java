@@ -253,7 +253,9 @@ final class DirectoryBackend implements Backend {
     String firstFolder = after.substring(0, after.indexOf('/') + 1);
     for (String folder : only.isEmpty() ? sortedNames(root, "/", firstFolder) : List.of(only)) {
       Path path = root.resolve(folder);
-      if (keys.size() < limit && !path.equals(uploads) && Files.isDirectory(path)) {
+      // An archive that cannot be read must not pass for one that is empty (OldCopyTest).
+      boolean isListed = only.isEmpty() ? Files.isDirectory(path) : !Files.notExists(path);
+      if (keys.size() < limit && !path.equals(uploads) && isListed) {
         List<String> names = only.isEmpty() ? filesIfReadable(path) : sortedNames(path, "", "");
         names.stream()
             .map(name -> folder + name)

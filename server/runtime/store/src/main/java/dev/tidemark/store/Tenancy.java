@@ -49,13 +49,10 @@ public final class Tenancy {
 
   private static final String PROBE = "probe";
 
-  /** What the note of a lone coordinator's count begins with. */
-  private static final String GENERATION = "tally-"; // Its name in 0.5.0.
+  /** A lone coordinator of release 0.6.0 leaves a count a second, and stalls unless old ones go. */
+  private static final String GENERATION = "tally-";
 
-  /**
-   * For each group, the members that were replaced, its directory's generation, and whether it is
-   * evicted.
-   */
+  /** For each group, the members that were replaced, their leases, and whether it is evicted. */
   static final String GROUPS = "groups/";
 
   /** For each group, where its members have listened. */
@@ -261,16 +258,12 @@ public final class Tenancy {
     return all;
   }
 
-  public static String generationNote(long count) {
-    return GENERATION + count;
-  }
-
   /** The highest count among a group's notes, or 0. */
-  public static long generation(List<String> notes) {
+  private static long generation(List<String> notes) {
     return notes.stream().filter(Tenancy::isGeneration).mapToLong(Tenancy::countOf).max().orElse(0);
   }
 
-  public static List<String> withoutGenerations(List<String> notes) {
+  private static List<String> withoutGenerations(List<String> notes) {
     return notes.stream().filter(note -> !isGeneration(note)).toList();
   }
 

@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * The files that the catalog has stopped using, each of which waits until that is {@linkplain
- * OutputBuffer#isWitnessed witnessed} and archived. A copy of a lone coordinator's directory, or
- * the archive, could otherwise name deleted segments ({@code OldCopyTest}, {@code
+ * The files that the catalog has stopped using, each of which waits until that is archived. Older
+ * disks, or the archive, could otherwise name deleted segments ({@code OldCopyTest}, {@code
  * ArchiveFaultsTest}).
  */
 final class UndeletedFiles {
@@ -33,9 +32,7 @@ final class UndeletedFiles {
 
   boolean hasDeletable() {
     Unused oldest = waiting.peek();
-    return oldest != null
-        && output.isWitnessed(oldest.position())
-        && oldest.position() <= output.keptStates().releasedThrough();
+    return oldest != null && output.isWitnessed(oldest.position());
   }
 
   List<String> takeDeletable(int limit) {

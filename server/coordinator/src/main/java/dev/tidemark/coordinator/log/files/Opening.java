@@ -65,8 +65,8 @@ public final class Opening {
   private static IOException refusal(DataDirectory directory, String loss) {
     return new IOException(
         ("the log in %s is damaged: %s. Put the files back as they last were, or restore a backup"
-                + " into a new cluster. To go on without the changes that are lost, or from an"
-                + " older copy, create the file %s and start again")
+                + " into a new cluster. To go on with what the archive has, and without any other"
+                + " change that is lost, create the file %s and start again")
             .formatted(directory.log(), loss, directory.acceptLoss()));
   }
 
@@ -87,11 +87,7 @@ public final class Opening {
     boolean breaks = alone && (loss.isPresent() || survey.isInDoubt() || accepted);
     if (breaks) {
       LOG.warn("The log is cut after entry {}, and all numbers jump", survey.end().index());
-      long nowMs = roster.forceNow();
-      if (accepted) {
-        // A generation rises more slowly than the clock, so this is above any that the store has.
-        directory.generation().write(Math.max(nowMs, directory.generation().read()));
-      }
+      var _ = roster.forceNow();
     }
     // Saved before the mark, or a kill before the founding would pass for a lost roster.
     if (alone && roster.group() == Roster.NO_GROUP) {

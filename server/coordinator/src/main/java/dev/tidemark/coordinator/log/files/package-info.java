@@ -19,10 +19,10 @@
  * </ul>
  *
  * <p>If a lone coordinator refuses, put its files back as they last were, or restore from the
- * archive. To go on with the entries before the damage instead, create the empty file {@code
- * accept-loss} in its directory. That holds for one start. Every later change is lost, and numbers
- * jump. If the snapshot is what is damaged, that can be every collection, and the refusal says so.
- * Copy the directory and the store first if you hope for a repair.
+ * archive. To go on from the entries before the damage instead, create the empty file {@code
+ * accept-loss} in its directory. That holds for one start. It then catches up from the archive, and
+ * numbers jump. Only if the archive cannot give them back are the later changes lost. Copy the
+ * directory and the store first if you hope for a repair.
  *
  * <p>A member refuses to start on a damaged {@code roster}, which holds the cluster's identity.
  * Delete it, and a member of a group gets another from the rest. A lone coordinator refuses to
