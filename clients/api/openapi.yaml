@@ -6,10 +6,9 @@ info:
     Every query node takes every call. Bodies are read as UTF-8 JSON whatever their Content-Type.
     Requests are strict: an unknown key is an error. Replies may gain keys in later releases. Each
     reply names its cluster in the header Tidemark-Cluster. A request that sends that header back
-    gets 421 from a node of any other cluster, and has no effect there. In a restored cluster the
-    header has a new value. A 421 carries the header only if its cluster was restored from the one
-    that the request named, or both from the same one. The cells of one service accept each other's
-    values.
+    gets 421 from a node of any other cluster, and has no effect there. The cells of one service
+    accept each other's values. So does a cluster that a restore has put in another's place, unless
+    it has a new identity. A copy never does.
 
     A body other than rows or a pipeline's change may take 1 MiB, nested 16 deep. A request's line
     may take 4 KiB, and it may have 256 headers, of 16 KiB together. Sending a request or reading a

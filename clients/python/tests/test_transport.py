@@ -152,13 +152,14 @@ class TransportTest(unittest.TestCase):
         command = [sys.executable, "-c", program, self.node(saves).url]
         self.assertEqual(subprocess.check_output(command, text=True).strip(), "[]")
 
-    def test_follows_a_cluster_that_has_taken_over_all_its_addresses(self) -> None:
+    def test_does_not_follow_a_cluster_that_has_taken_over_all_its_addresses(self) -> None:
         nodes = [self.node(saves) for _ in range(3)]
-        client = self.client(*nodes)
+        client = self.client(*nodes, timeout_s=1)
         client.write("a", [{"id": "x"}])
         for node in nodes:
-            node.cluster = "restored"
-        self.assertEqual(client.write("a", [{"id": "x"}]), 1)
+            node.cluster = "a copy"
+        with self.assertRaisesRegex(TidemarkError, "another cluster"):
+            client.write("a", [{"id": "x"}])
 
     def test_retries_a_gateways_error_whatever_its_body(self) -> None:
         bodies: list[Reply] = [

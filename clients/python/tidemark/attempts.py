@@ -64,7 +64,7 @@ class Attempts:
             if ended is None:
                 patience_s *= 2
                 for silent in self._running:
-                    self._nodes.failed(silent.url, self._running[silent])
+                    self._nodes.avoid(silent.url)
                 continue
             reply = self._read(*ended)
             if not isinstance(reply, TidemarkError):
@@ -114,17 +114,17 @@ class Attempts:
     def _read(self, exchange: Exchange, outcome: Response | Exception) -> Json | TidemarkError:
         url, named = exchange.url, self._running.pop(exchange)
         if isinstance(outcome, (OSError, http.client.HTTPException)):
-            self._nodes.failed(url, named)
+            self._nodes.avoid(url)
             if not exchange.sent:
                 self._borne.remove(exchange)
             return TidemarkError("unavailable", f"cannot reach {url}: {outcome!r}", True)
         if isinstance(outcome, Exception):
             raise outcome
         if outcome.status == WRONG_CLUSTER:
-            self._nodes.failed(url, named, outcome.headers[CLUSTER])
+            self._nodes.avoid(url)
             self._borne.remove(exchange)
             return TidemarkError("unavailable", f"{url} has passed to another cluster", True)
-        self._nodes.answered(url, named, outcome.headers[CLUSTER])
+        self._nodes.answered(named, outcome.headers[CLUSTER])
         if outcome.status < 300 and WRITE_TOKEN in self._call.headers:
             self._call.headers[WRITE_TOKEN] = outcome.headers.get(WRITE_TOKEN, "none")
         return read_reply(url, outcome.status, outcome.body)

@@ -2,7 +2,6 @@
 
 import random
 import time
-from collections import Counter
 from collections.abc import Collection, Sequence
 from urllib.parse import urlsplit
 
@@ -12,11 +11,7 @@ _AVOID_S = 2.0
 
 
 class Nodes:
-    """
-    An address may pass to another cluster, so each request names the cluster that answered first.
-    The client moves to another, as after a restore, only when most addresses have passed to that
-    one and none of the rest answers.
-    """
+    """An address may pass to another cluster, so each request names the one that answered first."""
 
     def __init__(self, urls: Sequence[str]) -> None:
         if not urls or not all(map(_is_url, urls)):
@@ -24,8 +19,6 @@ class Nodes:
         self.cluster: str | None = None
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         self._avoided_until: dict[str, float] = {}
-        #: The addresses that last failed, each with the names of the cluster that it refused for.
-        self._lost: dict[str, list[str]] = {}
 
     def choose(self, busy: Collection[str]) -> str:
         now = time.monotonic()
@@ -33,25 +26,12 @@ class Nodes:
         healthy = [url for url in free if self._avoided_until.get(url, 0) <= now]
         return random.choice(healthy or free or self._urls)
 
-    def answered(self, url: str, named: str | None, cluster: str | None) -> None:
-        self._lost.pop(url, None)
+    def answered(self, named: str | None, cluster: str | None) -> None:
         if cluster is not None and named == self.cluster:
             self.cluster = cluster
 
     def avoid(self, url: str) -> None:
         self._avoided_until[url] = time.monotonic() + _AVOID_S
-
-    def failed(self, url: str, named: str | None, stranger: str | None = None) -> None:
-        self.avoid(url)
-        if named != self.cluster:
-            return
-        self._lost[url] = (stranger or "").split()
-        lost = list(self._lost.values())
-        votes = Counter(name for names in lost for name in names)
-        if len(lost) == len(self._urls):
-            for name, count in votes.most_common(1):
-                if 2 * count > len(self._urls):
-                    self.cluster, self._lost, self._avoided_until = name, {}, {}
 
 
 def _is_url(url: object) -> bool:

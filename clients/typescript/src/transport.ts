@@ -1,4 +1,3 @@
-import { Belonging } from "./belonging.js";
 import { parse } from "./json.js";
 import { RetryBudget } from "./retry-budget.js";
 import type { ErrorCode, Schemas } from "./types.js";
@@ -117,13 +116,13 @@ export class Transport {
   /** By a collection's path, the keys of calls that were given up and have yet to be fenced. */
   readonly #givenUp = new Map<string, { key: string }[]>();
   readonly #retries = new Map<string, RetryBudget>();
-  readonly #belonging: Belonging;
+  /** An address may pass to another cluster, so each request names the one that answered first. */
+  #cluster: string | undefined;
   #turn = 0;
 
   constructor({ urls, token, timeoutMs = 60_000 }: Options) {
     if (urls.length === 0) throw new TypeError("give at least one URL");
     this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
-    this.#belonging = new Belonging(new Set(this.#urls).size);
     this.timeoutMs = timeoutMs;
     if (token !== undefined) this.#headers.authorization = `Bearer ${token.trim()}`;
   }
@@ -186,7 +185,7 @@ export class Transport {
       // After a cut TCP may leave a connection silent for as long again, so hedges never stop. The
       // first attempt is left to run, in case the call is only slow.
       attempt = () => {
-        running.forEach((slow) => this.#failed(slow, this.#belonging.cluster));
+        running.forEach((slow) => this.#avoid(slow));
         const second = [...running.keys()][1];
         if (second && (running.size >= MOST_RUNNING || allAsked())) {
           running.delete(second);
@@ -244,7 +243,7 @@ export class Transport {
   ): Promise<T> {
     let response: Response;
     let text: string;
-    const named = this.#belonging.cluster;
+    const named = this.#cluster;
     try {
       const headers = {
         ...this.#headers,
@@ -262,15 +261,15 @@ export class Transport {
       });
       text = await response.text();
     } catch (cause) {
-      if (!signal.aborted) this.#failed(url, named);
+      if (!signal.aborted) this.#avoid(url);
       throw new TidemarkError("unavailable", `cannot reach ${url}`, true, { cause });
     }
     if (response.status === WRONG_CLUSTER) {
-      this.#failed(url, named, response.headers.get(CLUSTER));
+      this.#avoid(url);
       call.token?.missed(borne);
       throw new TidemarkError("unavailable", `${url} has passed to another cluster`, true);
     }
-    this.#belonging.answered(url, named, response.headers.get(CLUSTER));
+    if (named === this.#cluster) this.#cluster = response.headers.get(CLUSTER) ?? named;
     const json = parseIfJson(text);
     if (response.ok && json !== undefined) {
       if (call.token) call.token.value = response.headers.get(WRITE_TOKEN) ?? "none";
@@ -286,8 +285,7 @@ export class Transport {
     throw new TidemarkError(passing ? "unavailable" : "internal", message, passing);
   }
 
-  #failed(url: string, named: string | undefined, stranger: string | null = null): void {
-    this.#belonging.failed(url, named, stranger);
+  #avoid(url: string): void {
     this.#avoidedUntil.set(url, performance.now() + AVOID_MS);
   }
 

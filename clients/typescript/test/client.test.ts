@@ -196,12 +196,12 @@ test("nothing is written to another cluster at a reused address", async (t) => {
   assert.equal(ours.saved, 21);
 });
 
-test("a cluster that has taken over all its addresses is followed", async (t) => {
+test("a cluster that has taken over all its addresses is not followed", async (t) => {
   const nodes = [await member(t), await member(t), await member(t)];
-  const client = new Tidemark({ urls: nodes.map((node) => node.url) });
+  const client = new Tidemark({ urls: nodes.map((node) => node.url), timeoutMs: 1_000 });
   await client.write("a", [{ id: "x" }]);
-  for (const node of nodes) node.cluster = "restored";
-  assert.ok((await client.write("a", [{ id: "x" }])) > 0);
+  for (const node of nodes) node.cluster = "a copy";
+  await assert.rejects(client.write("a", [{ id: "x" }]), { code: "unavailable" });
 });
 
 test("a gateway's error is retried whatever its body", async (t) => {

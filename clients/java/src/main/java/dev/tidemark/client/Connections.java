@@ -109,8 +109,7 @@ final class Connections implements AutoCloseable {
       return null;
     }
     connection.close(CloseMode.IMMEDIATE);
-    return new ApiReply(
-        ErrorCode.WRONG_CLUSTER.httpStatus(), new byte[0], null, null, reply.cluster());
+    return new ApiReply(ErrorCode.WRONG_CLUSTER.httpStatus(), new byte[0], null, null, null);
   }
 
   private ApiReply exchange(DefaultBHttpClientConnection connection, ApiRequest request)

@@ -2,8 +2,6 @@ package dev.tidemark.client;
 
 import java.io.IOException;
 import java.net.URI;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -24,9 +22,6 @@ final class Node implements AutoCloseable {
   /** Whether its address came from a reply, and not from the user. */
   final boolean learnt;
 
-  /** Null unless it failed last. Then the names of the other cluster that it is of, if any. */
-  private volatile @Nullable List<String> lostTo;
-
   Node(URI url, @Nullable SSLContext tls, boolean learnt) {
     this.learnt = learnt;
     this.url = url;
@@ -43,11 +38,9 @@ final class Node implements AutoCloseable {
       ApiReply reply = connections.exchange(request, deadline);
       if (reply.isFromStranger()) {
         avoid();
-        lostTo = reply.cluster() == null ? List.of() : List.of(reply.cluster().split(" ", -1));
       } else {
         lastReply = System.nanoTime();
         avoidedUntil = lastReply;
-        lostTo = null;
       }
       return reply;
     } finally {
@@ -62,7 +55,6 @@ final class Node implements AutoCloseable {
 
   /** Sends calls elsewhere for as long again as it has been silent, within bounds. */
   void avoid() {
-    lostTo = Objects.requireNonNullElse(lostTo, List.of());
     long now = System.nanoTime();
     avoidedUntil =
         now + Math.clamp(now - lastReply, FIRST_AVOIDANCE_NANOS, LONGEST_AVOIDANCE_NANOS);
@@ -70,10 +62,6 @@ final class Node implements AutoCloseable {
 
   boolean avoided(long now) {
     return forgotten || avoidedUntil - now > 0;
-  }
-
-  @Nullable List<String> lostTo() {
-    return lostTo;
   }
 
   /** Whoever still has it on a list never chooses it again. */

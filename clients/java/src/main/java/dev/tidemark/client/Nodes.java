@@ -2,13 +2,10 @@ package dev.tidemark.client;
 
 import java.io.IOException;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * The nodes that a client was given or has learnt of, and the choice among them.
  *
  * <p>An address may pass to another cluster, so each request names the cluster that answered first.
- * The client moves to another, as after a restore, only when most of the given addresses have
- * passed to that one and no other address answers.
  *
  * <p>The token goes to an address that the client has learnt only after that has named the cluster.
  */
@@ -48,26 +43,10 @@ final class Nodes implements AutoCloseable {
         all.remove(node);
         node.forget();
       }
-      successor().ifPresent(name -> cluster.compareAndSet(named, name));
     } else if (reply.cluster() != null && !reply.cluster().equals(named)) {
       cluster.compareAndSet(named, reply.cluster());
     }
     return reply;
-  }
-
-  private Optional<String> successor() {
-    var votes = new ArrayList<String>();
-    int given = 0;
-    for (Node node : all) {
-      List<String> names = node.lostTo();
-      if (names == null) {
-        return Optional.empty();
-      }
-      given += node.learnt ? 0 : 1;
-      votes.addAll(node.learnt ? List.of() : names);
-    }
-    int half = given / 2;
-    return votes.stream().filter(name -> Collections.frequency(votes, name) > half).findFirst();
   }
 
   /** The nodes of an entries header. A client on TLS is never talked into leaving it. */

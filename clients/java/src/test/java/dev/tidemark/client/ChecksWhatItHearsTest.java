@@ -96,14 +96,15 @@ class ChecksWhatItHearsTest {
   }
 
   @Test
-  void aClusterThatHasTakenOverAllItsAddressesIsFollowed() throws IOException {
-    ScriptedNode learnt = node(SAVED);
-    ScriptedNode given = node(naming(learnt.url()), tokenRefusal(ErrorCode.EXPIRED_TOKEN), SAVED);
-    TidemarkClient client = client(given);
-    client.search("a", ALL);
-    given.cluster = learnt.cluster = "restored";
+  void aClusterThatHasTakenOverAllItsAddressesIsNotFollowed() throws IOException {
+    ScriptedNode given = node(SAVED);
+    try (TidemarkClient client =
+        TidemarkClient.builder(List.of(given.url())).timeout(Duration.ofSeconds(1)).build()) {
+      write(client);
+      given.cluster = "a copy";
 
-    assertThat(write(client)).isEqualTo(7);
+      assertThatThrownBy(() -> write(client)).isInstanceOf(TidemarkException.class);
+    }
   }
 
   @ParameterizedTest
