@@ -268,6 +268,7 @@ class ReplacementTest {
   @Test
   void aClockThatIsBehindAnEarlierRestoreOfTheServiceIsFoundOut() throws IOException {
     Shop earlier = replace(cluster("old"), null, CAREFUL, NOON + 60_000);
+    earlier.store.claim(earlier.group());
     Shop later = cluster("new");
 
     assertThatThrownBy(() -> replace(later, "old", CAREFUL, NOON + 1))

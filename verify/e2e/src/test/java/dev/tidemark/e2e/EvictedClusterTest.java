@@ -61,6 +61,19 @@ class EvictedClusterTest {
         cli(heir).ok("restore", backup, "--replace", oldStore);
         assertThat(write(old, name).status()).isEqualTo(503);
         Eventually.holds(() -> write(heir, name).ok());
+
+        // The same backup replaces the heir, which only that one's archive shows to be kin.
+        var status = new Http(heir.url());
+        Eventually.holds(
+            () ->
+                assertThat(status.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
+        try (LocalCluster next = start("evicting-again")) {
+          assertThat(cli(next).fails("restore", backup, "--replace", oldStore))
+              .contains("has replaced");
+          cli(next).ok("restore", backup, "--replace", "--old-store=" + heir.store("first"));
+          assertThat(write(heir, name).status()).isEqualTo(503);
+          Eventually.holds(() -> write(next, name).ok());
+        }
       }
 
       old.killAll();

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.archive.ArchiveReader;
+import dev.tidemark.coordinator.archive.DamagedArchiveException;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.ServiceIdentity;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whose place a backup takes, by what the old store shows.
@@ -37,22 +39,22 @@ record Succession(List<Long> tenants, OptionalLong service) {
       throws IOException {
     long source = backup.coordinators().group();
     long service = ServiceIdentity.of(backup.catalog(), source);
-    List<Long> tenants = tenantsOf(old, backup, own);
+    var tenants = new TreeSet<>(tenantsOf(old, backup, own));
     var kin = new ArrayList<Long>(tenants.contains(source) ? List.of(source) : List.of());
     var archive = new ArchiveReader(old.archive());
-    List<Long> marked = old.tenancy().marked();
     // The backup's cluster may have been replaced since. Its heir's catalog says whose that is.
     for (long cluster : archive.clusters()) {
-      if (cluster != source && tenants.contains(cluster) && marked.contains(cluster)) {
-        CatalogImage heir =
-            archive.read(new ArchiveReader.Wanted(Long.MAX_VALUE, cluster, true)).image();
-        if (isOfTheSameCell(heir, cluster, backup)) {
-          if (heir.floor() >= base) {
-            throw RestoreNotes.behind("into the old store");
-          }
-          kin.add(cluster);
-          service = ServiceIdentity.of(heir, cluster);
+      if (cluster != own && old.tenancy().isEvicted(cluster)) {
+        tenants.add(cluster); // An earlier attempt may have taken its mark.
+      }
+      CatalogImage heir =
+          cluster != source && tenants.contains(cluster) ? read(archive, cluster) : null;
+      if (heir != null && isOfTheSameCell(heir, cluster, backup)) {
+        if (heir.floor() >= base) {
+          throw RestoreNotes.behind("into the old store");
         }
+        kin.add(cluster);
+        service = ServiceIdentity.of(heir, cluster);
       }
     }
     if (kin.isEmpty()) {
@@ -71,7 +73,18 @@ record Succession(List<Long> tenants, OptionalLong service) {
               .formatted(claims));
     }
     boolean isLatest = notes.endHere(assumeStopped);
-    return new Succession(tenants, isLatest ? OptionalLong.of(service) : OptionalLong.empty());
+    return new Succession(
+        List.copyOf(tenants), isLatest ? OptionalLong.of(service) : OptionalLong.empty());
+  }
+
+  /** Null if its archive is spoiled, which may be why a backup is being restored. */
+  private static @Nullable CatalogImage read(ArchiveReader archive, long cluster)
+      throws IOException {
+    try {
+      return archive.read(new ArchiveReader.Wanted(Long.MAX_VALUE, cluster, true)).image();
+    } catch (DamagedArchiveException _) {
+      return null;
+    }
   }
 
   /** Whether a cluster besides {@code own} has used the store. */
