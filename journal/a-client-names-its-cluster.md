@@ -1,5 +1,7 @@
 # A client names its cluster
 
+Release 0.7.0 replaced much of this: [a restore is a copy unless told to replace](a-restore-is-a-copy.md).
+
 [Processes name their cluster](who-is-at-the-other-end.md) in each connection, and clients did not. So a cluster that took over a removed node's address confirmed writes that were meant for another ([CLIENT-1](bugs/CLIENT-1.md)). The options below were reasoned, and only the chosen ones were built.
 
 ## Stopping the write

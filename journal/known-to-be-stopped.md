@@ -1,5 +1,7 @@
 # Replacing only what is known to be stopped
 
+Release 0.7.0 replaced much of this: [a replacement waits the lease out](outwaiting-the-old-cluster.md).
+
 ## The problem
 
 A cell that is cut off goes on acknowledging writes, and an operator who sees only silence forgets it or restores over it ([CELL-8](bugs/CELL-8.md)). [The fence](ghost-cells.md) covered only a cell that had slept.

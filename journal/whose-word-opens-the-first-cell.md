@@ -1,5 +1,7 @@
 # Whose word opens the first cell
 
+Release 0.7.0 replaced much of this: [a replacement waits the lease out](outwaiting-the-old-cluster.md).
+
 ## The problem
 
 A first cell that has been down waits for another cell's word. A restore finds it stopped, but it can start again, and any cell that has not heard of the restore opens it ([CELL-17](bugs/CELL-17.md)). It must stay closed, and a first cell that has only restarted must still open while most other cells are down.

@@ -22,3 +22,7 @@ A model that had not written the fix checked it against `FirstCellsPlace`, by re
 - The old first cell is silent, and may be the live one beside a trial. The commands are the same in both cases, so to tell its cells would close a live service for good whenever a rehearsal could not reach it.
 
 `BackupTest.andSoAreThoseOutOfReach` is expected to fail.
+
+## In 0.7.0
+
+**Fixed.** [A replacement waits the lease out](../outwaiting-the-old-cluster.md) in the old first cell's store, and no cell's word opens a cluster that is evicted. So a restore tells no cell, and needs none to be up. `EvictedClusterTest.noCellsWordOpensAFirstCellThatWasEvicted` takes the place of the expected failure. Without the old store, what is left is [CELL-8](CELL-8.md).

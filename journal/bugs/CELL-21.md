@@ -29,3 +29,7 @@ Take two runs. In both, a restore with `--assume-stopped` finds the first cell s
 `FirstCellTest.aWrongJoinDoesNotCloseALiveFirstCellThatATrialsRestoreCouldNotReach` is expected to fail.
 
 A second model checked that argument by reading, and **it stands**. The trial has its own store and nodes, so only the moving cell knows both sides. That cell could show that the old first cell served it after the restore. But one that was replaced while cut off with that cell has done the same, and must be closed.
+
+## In 0.7.0
+
+**Fixed.** The proof above rests on a trial and a replacement having the same commands, and they no longer do. [A restore is a copy unless told to replace](../a-restore-is-a-copy.md), a copy has its own identity, and a join across identities is refused and changes nothing. `FirstCellTest.aWrongJoinBetweenAServiceAndItsCopyChangesNeither` takes the place of the expected failure.

@@ -20,9 +20,13 @@ No fix is possible that still restores a lost cluster. Take a cluster whose disk
 
 ## The argument, checked
 
-A model that had not written it checked it for 0.6.0. **It stands**, and [the manual](../../docs/backup.md#what-a-restore-replaces) states the limit. It leaves out two things, neither of which gives a rule:
+A model that had not written it checked it for 0.6.0. **It stands**, and [the manual](../../docs/backup.md#when-the-old-store-is-gone) states the limit. It leaves out two things, neither of which gives a rule:
 
 - The restore could write where the old cluster reads, if the backup named the old store. But that store may be the thing that was lost, and a trial of the backup while the service is down for maintenance would then end the service for good.
 - A cluster that answers the restore could be refused, since it is seen to run. But that is how every trial and staging copy is made. The writes that it acknowledges stay in it and are served by it, and a client that names its cluster is not moved to the copy unawares. An operator who meant to replace it would add whichever flag the refusal named.
 
 Another model checked it again. The archive lies in the old store, which this restore does not reach, and the two clusters share no node or worker. Only clients meet both, and they [no longer follow](CLIENT-20.md) a copy that was made beside a running cluster. The limit stands.
+
+## In 0.7.0
+
+[A replacement waits the lease out](../outwaiting-the-old-cluster.md), which stops every old cluster whose store can be reached, and one whose store is gone gets no lease. A refused connection no longer counts as stopped. What is left has no possible fix: a site that is cut off together with its store looks destroyed. It now takes `--assume-stopped`, and [the manual](../../docs/backup.md#when-the-old-store-is-gone) states it. Its test is `ReplacementTest.aClusterThatOnlySeemsToBeGoneWithItsStoreIsStoppedToo`.

@@ -34,3 +34,7 @@ From a backup with no note of the successor, that rehearsal has the same inputs 
 What is left is a rehearsal of *all* cells, with `--assume-stopped`, that can neither reach nor know of the live ones. It has the inputs of a real restore. `ClusterNameTest.norDoesARehearsalOfAllCellsThatCouldNotReachTheLiveOnes` gives a node the name that such a restore leaves, and is expected to fail. `BackupTest.soIsOneBesideAnEarlierRestoreUnlessThatWasATrial` and `ClusterNameTest.norByTheOriginOfACellThatHasNotJoinedIt` show the rest.
 
 **Cost.** After a first cell's restore, its nodes give 421 to the service's clients until a cell has joined, or the client follows. A client must be made anew for a cluster that was filled again by import, or restored while the old one ran. One that was restored while the old one was stopped is its successor, and is followed as the manual says.
+
+## In 0.7.0
+
+**Fixed.** [A restore is a copy unless told to replace](../a-restore-is-a-copy.md), whoever answers, and a copy's cells share no number with the live ones. Origins left the name, a 421 names nobody, and clients follow nobody. `ClusterNameTest.theCellsOfOneServiceTakeEachOthersCallsAndNoneOfACopys` takes the place of the expected failure, and `EvictedClusterTest` shows it on real processes.

@@ -15,3 +15,7 @@
 **Test.** `RegistrarTest.theMarkOutlivesAFirstCellThatIsStartedAfresh` failed before.
 
 **A regression.** At first it took the very same mark. A model that tested this fix moved a cell from a rehearsal to the live service, which then had the rehearsal's mark, so the rehearsal took live calls again. `RegistrarTest.aCellThatLeavesARehearsalDoesNotGiveTheLiveServiceItsMark` failed before the group was mixed in. The first test no longer requires equal marks.
+
+## In 0.7.0
+
+**Fixed.** [A restore is a copy unless told to replace](../a-restore-is-a-copy.md). A later cell takes the identity of the first cell that admits it, and never that of its backup, so there is no mark to lose. `ServiceIdentityTest.aCopyKeepsItsIdentityThroughAFirstCellThatIsStartedAfresh` has the case that was expected to fail.

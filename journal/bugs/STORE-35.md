@@ -17,3 +17,7 @@
 A second model asked what the store knows, and **part of it fell**. Coordinators that run on and reach the store add each write to their archive. The restore read that archive, waited six seconds, and evicted them without looking again, so it also lost those six seconds. It now refuses if the archive has grown since it began, and looks both before and after it leaves its note. `AssumedStoppedTest.thoseOutOfReachAreNotReplacedWhileTheyAddToTheArchive` failed without those looks. That costs a restore about nine listings.
 
 The rest stands. A cluster that cannot reach the store, or takes its first write just after the note, has left no sign. Only a lease would stop it.
+
+## In 0.7.0
+
+**Fixed.** The lease from the store that this page calls the only cure was built. [A replacement waits the lease out](../outwaiting-the-old-cluster.md), and only then reads the archive. The looks at the old coordinators and at the archive's growth are gone. `OutwaitedClusterTest.norDoThoseThatRanOnOutOfReach` was the expected failure. Beside it, a cluster that takes writes until it is evicted loses none of them.

@@ -27,3 +27,7 @@ The argument counts two clocks, and the nodes and the store have more. Asking th
 Its last figure grows with the rate. At 60,000 changes a second to one collection, a clock must be behind by only two fifths of the time between the two restores.
 
 Another model checked it again, with the archive in mind. The earlier restore's archive is in the other store, and the new nodes and workers are empty, so the two restores still share nothing.
+
+## In 0.7.0
+
+**Fixed**, by changing what is promised to whom. Two restores that share nothing still cannot be ordered, but they are now different services, and no client that names its cluster passes from one to the other. [A restore is a copy unless told to replace](../a-restore-is-a-copy.md), and inherits an identity only through the old store or a surviving cell, both of which show the earlier numbers. The notes in the backup are gone. `ReplacementTest.restoresThatShareNothingAreDifferentServices` takes the place of the expected failure. A caller that sends no `Tidemark-Cluster` header is not protected.
