@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.archive.StartCheck;
-import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.history.Restore;
@@ -97,8 +96,7 @@ final class ArchiveCatchUp {
       }
       case StartCheck.Behind(CatalogImage archived, long timeMs) -> {
         long base = Restore.base(System.currentTimeMillis());
-        var entry = new LogEntry.CaughtUp(position, archived, base);
-        if (log.append(Format.encodeSharing(entry)).join()) {
+        if (log.append(CatalogReplica.catchingUp(position, archived, base)).join()) {
           caughtUpInTerm = term;
           LOG.error(
               "A majority has started on older copies of its disks, and has caught up from the"

@@ -7,11 +7,10 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
-import dev.tidemark.core.catalog.collection.CollectionState;
-import dev.tidemark.core.catalog.collection.Counters;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.InPlaceRestore;
 import dev.tidemark.core.catalog.history.Restore;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.FeatureLevels;
@@ -20,7 +19,6 @@ import dev.tidemark.wire.DurableFiles;
 import dev.tidemark.wire.Health;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
@@ -29,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.zip.CRC32C;
 
 /** This member's copy of the committed catalog. */
 final class CatalogReplica implements ReplicatedState {
@@ -43,6 +40,10 @@ final class CatalogReplica implements ReplicatedState {
 
   private Catalog catalog = new Catalog();
   private volatile int committedLevel = FeatureLevels.FIRST;
+
+  /** Whether the upgrader has found nothing to convert since the catalog was read or replaced. */
+  private volatile boolean isConverted;
+
   private long seenEpoch = -1;
   private long epochSeenAtNanos;
   private final AtomicLong restores = new AtomicLong();
@@ -78,6 +79,31 @@ final class CatalogReplica implements ReplicatedState {
     return bytes;
   }
 
+  /** What a leader must log before it plans, if the catalog has anything of an earlier release. */
+  Optional<byte[]> conversion(long nowMs) {
+    if (isConverted) {
+      return Optional.empty();
+    }
+    synchronized (this) {
+      Optional<RecordBatch> batch = Upgrader.conversion(catalog);
+      isConverted = batch.isEmpty();
+      return batch.map(it -> Format.encode(new LogEntry.Planned(it, nowMs)));
+    }
+  }
+
+  /** The entry of a forced start. */
+  synchronized byte[] forcing(long base) {
+    return catalog.level() == FeatureLevels.FIRST
+        ? catchingUp(catalog.position(), catalog.image(), base)
+        : Format.encode(new LogEntry.Forced(base));
+  }
+
+  /** The entry by which the catalog at {@code position} gives way to another, with a break. */
+  static byte[] catchingUp(long position, CatalogImage other, long base) {
+    return Format.encodeSharing(
+        new LogEntry.CaughtUp(position, Upgrader.aboveFirstLevel(other), base));
+  }
+
   private LogEntry decode(byte[] bytes) {
     Encoded next = own.poll();
     if (next != null && Arrays.equals(next.bytes(), bytes)) {
@@ -106,7 +132,7 @@ final class CatalogReplica implements ReplicatedState {
 
   private boolean apply(LogEntry entry, int format) {
     return switch (entry) {
-      case LogEntry.Planned(RecordBatch batch, _) -> catalog.apply(batch, format);
+      case LogEntry.Planned(RecordBatch batch, _) -> Upgrader.apply(catalog, batch, format);
       case LogEntry.ReceiptsStaged staged -> {
         if (!catalog.hasHadCollections()) {
           catalog.receipts().stage(staged.receipts());
@@ -125,6 +151,7 @@ final class CatalogReplica implements ReplicatedState {
               rest.provenance().succeeds().isEmpty()
                   ? new Catalog(Restore.into(live, backup.get(), base))
                   : InPlaceRestore.into(live, backup.get(), base);
+          isConverted = false;
           restores.incrementAndGet();
         }
         yield backup.isPresent();
@@ -132,14 +159,15 @@ final class CatalogReplica implements ReplicatedState {
       case LogEntry.CaughtUp(long position, CatalogImage archived, long base) -> {
         boolean fits = position == catalog.position();
         if (fits) {
-          catalog = Breaks.forced(archived, base, format);
+          catalog = Breaks.forced(archived, base);
+          isConverted = false;
           restores.incrementAndGet();
         }
         yield fits;
       }
       case LogEntry.Forced(long base) -> {
         if (format < 4 ? catalog.term() < base : !hasForked(base)) {
-          catalog = Breaks.forced(catalog.image(), base, format);
+          catalog = Upgrader.forced(catalog.image(), base, format);
           restores.incrementAndGet();
         }
         yield true;
@@ -205,7 +233,8 @@ final class CatalogReplica implements ReplicatedState {
   }
 
   synchronized boolean isBlank() {
-    return !catalog.hasHadCollections() && catalog.nodes().isEmpty();
+    boolean awaitsStore = storeMark() == 0 && catalog.directory().cells().isEmpty();
+    return !catalog.hasHadCollections() && (catalog.nodes().isEmpty() || awaitsStore);
   }
 
   synchronized boolean hasHadCollections() {
@@ -248,23 +277,9 @@ final class CatalogReplica implements ReplicatedState {
   /** Snapshots keep digests of this, so what goes into it is part of the log's format. */
   @Override
   public synchronized long summary() {
-    if (catalog.level() >= FeatureLevels.SECOND) {
-      return CatalogDigest.of(catalog.image());
-    }
-    long summary = checksum(catalog.position(), catalog.term());
-    for (CollectionState state : catalog.collections()) {
-      Counters counters = state.counters();
-      summary += checksum(state.spec().id(), counters.version(), counters.change());
-    }
-    return summary;
-  }
-
-  private static long checksum(long... numbers) {
-    var bytes = ByteBuffer.allocate(numbers.length * Long.BYTES);
-    bytes.asLongBuffer().put(numbers);
-    var checksum = new CRC32C();
-    checksum.update(bytes);
-    return checksum.getValue();
+    return catalog.level() == FeatureLevels.FIRST
+        ? Upgrader.summaryAtFirstLevel(catalog)
+        : CatalogDigest.of(catalog.image());
   }
 
   @Override
@@ -278,6 +293,7 @@ final class CatalogReplica implements ReplicatedState {
     var restored = new Catalog(Format.unpack(snapshot, CatalogImage.class));
     synchronized (this) {
       catalog = restored;
+      isConverted = false;
       unarchived.restartAt(catalog);
       announceLevel();
       announceCells();

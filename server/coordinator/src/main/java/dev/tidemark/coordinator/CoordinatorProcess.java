@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.archive.ArchiveService;
 import dev.tidemark.coordinator.archive.Archiver;
+import dev.tidemark.coordinator.archive.FormerTenant;
 import dev.tidemark.coordinator.archive.StartCheck;
 import dev.tidemark.coordinator.archive.UnarchivedLog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
@@ -53,6 +54,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -316,11 +318,15 @@ public final class CoordinatorProcess implements AutoCloseable {
     return !firstLevel.isOpen() || leadingTerm() == 0 || firstLevel.beforeOwnProcess(isLaterCell);
   }
 
-  /** A process of the release before cannot look, but is a sign of the level itself. */
+  /** Without an archive, a process of the release before is a sign of the level itself. */
   private FirstLevel.Look levelInStore() {
+    OptionalInt common = peers.highestCommonLevel();
+    FormerTenant former = archive.formerTenant();
     return peers.hasEarlyReader()
-        ? new FirstLevel.Look(archive.formerTenant().level(), archive.formerTenant().sighting())
-        : FirstLevel.Look.ended(peers.highestCommonLevel());
+        ? new FirstLevel.Look(
+            former.level().thenApply(stored -> stored.isPresent() ? stored : common),
+            former.sighting())
+        : FirstLevel.Look.ended(common);
   }
 
   private boolean hasStore() {
@@ -582,11 +588,15 @@ public final class CoordinatorProcess implements AutoCloseable {
       if (roster.skips().isOwed()) {
         breaking = resume(term);
       } else if (owed != 0) {
-        breaking = log.append(Format.encode(new LogEntry.Forced(owed)));
+        breaking = log.append(replica.forcing(owed));
       } else if (awaitedRestore.owesSkip()) {
         breaking = skip();
       } else {
-        return term;
+        Optional<byte[]> conversion = replica.conversion(System.currentTimeMillis());
+        if (conversion.isEmpty()) {
+          return term;
+        }
+        breaking = log.append(conversion.get());
       }
       var _ = breaking.whenComplete((_, _) -> inbox.wake());
       return 0;

@@ -104,7 +104,10 @@ final class FirstLevel {
     }
   }
 
-  /** Whether the cluster has had no collection, and no node but during its look. */
+  /**
+   * Whether the cluster has had no collection, and no node but during a look. An earlier leader's
+   * look cannot have ended if the cluster has yet to reach its store.
+   */
   boolean isOpen() {
     if (!isChosen && (awaitsLook ? replica.hasHadCollections() : !replica.isBlank())) {
       isChosen = true;

@@ -432,7 +432,7 @@ class BackupTest {
 
   private void restartOn(CatalogImage disk) {
     shop.catalog = new Catalog(disk);
-    assertThat(shop.catalog.apply(Breaks.skip(disk, NOON + 1), Catalog.FORMAT)).isTrue();
+    assertThat(shop.catalog.apply(Breaks.skip(disk, NOON + 1))).isTrue();
   }
 
   @ParameterizedTest

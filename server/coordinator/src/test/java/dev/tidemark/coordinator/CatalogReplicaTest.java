@@ -9,7 +9,10 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ReceiptBucket;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.StagedReceipts;
+import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.catalog.history.Restore;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.store.ObjectStore;
 import java.io.ByteArrayInputStream;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
@@ -113,19 +117,41 @@ class CatalogReplicaTest {
     }
   }
 
+  /** At level 1 a break keeps their ids, so a pipeline's change from before it would still pass. */
+  @Test
+  void aForcedStartOnALogOfLevel1GivesAnOwnEnginesSegmentsNewIds(@TempDir Path dir)
+      throws IOException {
+    var shop = new Shop(ObjectStore.open(dir.toString()));
+    var own = new CollectionSpec("own", 0, 2, 1, List.of(), Map.of()).withSettings(Map.of());
+    shop.apply(new CatalogRecord.Created(own));
+    shop.seal("own");
+    var replica = new CatalogReplica(_ -> {});
+    replica.restore(new ByteArrayInputStream(Format.pack(shop.image())));
+    assertThat(replica.level()).isEqualTo(FeatureLevels.FIRST);
+
+    assertThat(replica.apply(replica.forcing(1_000_000))).isTrue();
+
+    assertThat(replica.hasForked(1_000_000)).isTrue();
+    assertThat(SavedRows.of(replica.image().collections().getFirst()).pieces())
+        .isNotEmpty()
+        .allMatch(piece -> piece.id() > 1_000_000);
+  }
+
   @Test
   void membersThatAnEarlierUpgradeLeftApartInADraftOfFormat2StillAgree(@TempDir Path dir)
       throws IOException {
     var shop = new Shop(ObjectStore.open(dir.toString()));
     shop.create("shop");
     var drafted = new CatalogRecord.Drafted(shop.state("shop").spec().named("shop/a"), true, true);
-    assertThat(shop.catalog.apply(new RecordBatch(shop.catalog.position(), List.of(drafted)), 2))
+    assertThat(
+            Upgrader.apply(
+                shop.catalog, new RecordBatch(shop.catalog.position(), List.of(drafted)), 2))
         .isTrue();
     var readFromSnapshot = new Catalog(shop.image());
     var replayedBy050 = new Catalog(shop.image());
     shop.seal("shop/a");
-    assertThat(readFromSnapshot.apply(shop.batches.getLast(), 2)).isTrue();
-    assertThat(replayedBy050.apply(shop.batches.getLast(), 4)).isTrue();
+    assertThat(Upgrader.apply(readFromSnapshot, shop.batches.getLast(), 2)).isTrue();
+    assertThat(Upgrader.apply(replayedBy050, shop.batches.getLast(), 4)).isTrue();
 
     assertThat(replayedBy050.image()).isNotEqualTo(readFromSnapshot.image());
     assertThat(CatalogDigest.of(replayedBy050.image()))

@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Receipts;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,9 +46,16 @@ class EveryCutTest {
             .isEqualTo(contentOf(stored));
         assertThat(CatalogDigest.of(replayed)).isEqualTo(CatalogDigest.of(stored));
         assertThat(replica.loggedBytes()).isEqualTo(new Catalog(stored).loggedBytes());
+        assertConvertedOnce(new Catalog(stored));
       }
     }
     assertThat(replica.position()).isGreaterThan(20);
+  }
+
+  private static void assertConvertedOnce(Catalog catalog) {
+    Upgrader.conversion(catalog)
+        .ifPresent(batch -> assertThat(Upgrader.apply(catalog, batch, 5)).isTrue());
+    assertThat(Upgrader.conversion(catalog)).as("a second conversion").isEmpty();
   }
 
   /** All but the way in which the receipts' table is laid out. */

@@ -6,7 +6,6 @@ import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.Registration;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.NodeInfo;
@@ -75,6 +74,7 @@ class FirstLevelTest {
   void aSlowStoreStillDecidesThoughNodesHaveJoinedMeanwhile(boolean hasArchive) {
     admitANodeDuringTheLook();
 
+    commit(new CatalogRecord.StoreMarked(7));
     ofStore.complete(hasArchive ? OptionalInt.of(LOWEST) : OptionalInt.empty());
     level.beforeOwnProcess(false);
     level.beforeCreate();
@@ -93,7 +93,6 @@ class FirstLevelTest {
   }
 
   @Test
-  @KnownBug(id = "UPGRADE-9", fails = "a new cluster's level")
   void alsoIfItsLeaderChangesDuringTheLook() {
     admitANodeDuringTheLook();
     FirstLevel next = ofANewLeader();
@@ -115,6 +114,17 @@ class FirstLevelTest {
     var node = new NodeInfo("n1", "n1:1", "http://n1:2", "m1", "z", 1 << 30, 1);
     commit(new CatalogRecord.NodeSet(new Registration(node, false, 0)));
     assertThat(level.beforeOwnProcess(false)).isTrue();
+    assertThat(replica.level()).isEqualTo(LOWEST);
+  }
+
+  @Test
+  void anEmptyClusterThatHasReachedItsStoreIsLeftToTheOperator() {
+    admitANodeDuringTheLook();
+    commit(new CatalogRecord.StoreMarked(7));
+    ofStore.complete(OptionalInt.empty());
+
+    ofANewLeader().beforeOwnProcess(false);
+
     assertThat(replica.level()).isEqualTo(LOWEST);
   }
 

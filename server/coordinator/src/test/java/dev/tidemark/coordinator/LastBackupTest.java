@@ -6,8 +6,7 @@ import dev.tidemark.coordinator.backup.LastBackup;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.calls.NameGuards;
-import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,11 +16,10 @@ class LastBackupTest {
 
   @Test
   void nothingIsDroppedUntilTheKeysFromBeforeTheUpgradeHaveExpired() {
-    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
+
     catalog.replay(new CatalogRecord.Called(7, List.of(), 0, 0));
 
-    NameGuards.beforeLevel(catalog, FeatureLevels.SECOND).forEach(catalog::replay);
-    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+    Upgrader.conversion(catalog).ifPresent(catalog::apply);
     for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
       assertRefused();
       catalog.replay(new CatalogRecord.EpochStarted());

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleName;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -31,6 +32,7 @@ class ArchitectureTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.tidemark");
 
+  private static final String UPGRADER = "dev.tidemark.core.catalog.upgrade";
   private static final String[] PURE = packages("model core");
 
   @ParameterizedTest(name = "{0} uses only {1}")
@@ -110,6 +112,41 @@ class ArchitectureTest {
         .haveNameNotMatching(inside)
         .should()
         .callMethodWhere(targetOwner(nameMatching(inside)))
+        .check(ALL);
+  }
+
+  @Test
+  void onlyWhatReadsAStoredLogUsesTheUpgrader() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(UPGRADER)
+        .and()
+        .haveNameNotMatching(".*\\.(CatalogReplica|LogReplay)")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(UPGRADER)
+        .check(ALL);
+  }
+
+  /**
+   * The fields keep their places in the stored records, and the methods are the upgrader's way in.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "Draft, leftOut",
+    "ChangesSinceFork, inFormat4",
+    "Staged, withStranded",
+    "Catalog, replace|remove|createDraft",
+    "CollectionEdit, replaceSeals"
+  })
+  void onlyTheUpgraderUsesWhatIsKeptForEarlierReleases(String type, String members) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(UPGRADER)
+        .and()
+        .doNotHaveSimpleName(type)
+        .should()
+        .accessTargetWhere(targetOwner(simpleName(type)).and(target(nameMatching(members))))
         .check(ALL);
   }
 

@@ -13,6 +13,7 @@ import dev.tidemark.local.ClusterOptions;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.CheckpointList;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +28,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Serves a backup that 0.3.0 wrote. Each of its two collections was rolled back, published into and
@@ -38,7 +41,8 @@ class UpgradeTest {
   private static final Path BACKUP =
       Path.of("../../server/coordinator/src/test/samples/format-2/backup");
 
-  private static final Path FORMAT_4 = BACKUP.getParent().resolveSibling("format-4");
+  private static final Path SAMPLES = BACKUP.getParent().getParent();
+  private static final Path FORMAT_4 = SAMPLES.resolve("format-4");
   private static final String FORMAT_4_COORDINATOR = "127.0.0.1:12000";
 
   private record Row(long w) {}
@@ -85,7 +89,17 @@ class UpgradeTest {
     try (LocalCluster cluster = Clusters.named("upgraded-4").nodes(1).start();
         TidemarkClient client = Clusters.client(cluster)) {
       restore(cluster, temp.resolve("backup"));
-      checkFormat4(client);
+      checkShops(client, "first second");
+    }
+  }
+
+  @Test
+  void aBackupOfFormat6IsServedWhole(@TempDir Path temp) {
+    Trees.copy(SAMPLES.resolve("format-6/backup"), temp.resolve("backup"));
+    try (LocalCluster cluster = Clusters.named("upgraded-6").nodes(1).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      restore(cluster, temp.resolve("backup"));
+      checkShops(client, "first second third");
     }
   }
 
@@ -105,10 +119,19 @@ class UpgradeTest {
     }
   }
 
-  @Test
-  void aClusterOfFormat4StartsOnItsOwnDiskAndStore() throws IOException {
-    Path dir = Clusters.emptyDir("upgraded-in-place");
-    Trees.copy(FORMAT_4, dir);
+  /**
+   * {@code record-cluster} wrote the last three, each from the one before: 367849ef, then 0.6.0.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "format-4, first second",
+    "format-5, first",
+    "format-5-of-0.6.0, first second",
+    "format-6, first second third"
+  })
+  void aClusterStartsOnItsOwnDiskAndStore(String sample, String names) throws IOException {
+    Path dir = Clusters.emptyDir("upgraded-" + sample);
+    Trees.copy(SAMPLES.resolve(sample), dir);
     String address = "127.0.0.1:" + Ports.next(Set.of());
     String group = "--coordinators=" + address;
     String store = "--store=" + dir.resolve("store");
@@ -119,7 +142,8 @@ class UpgradeTest {
             start(dir, "worker", Ports.next(Set.of()), group, store, "--port=0"),
             start(dir, "node", http, group, store, "--port=0", "--memory=64m"));
     try (TidemarkClient client = TidemarkClient.connect("http://127.0.0.1:" + http)) {
-      checkFormat4(client);
+      checkShops(client, names);
+      assertThat(client.admin().upgradeStatus().level()).isEqualTo(FeatureLevels.SECOND);
     } finally {
       processes.forEach(Process::destroyForcibly);
     }
@@ -138,12 +162,12 @@ class UpgradeTest {
   }
 
   /**
-   * 0.5.0 wrote two like collections, one mostly before its snapshot and one after. Each has
-   * synonyms, checkpoints and drafts, and a patch, a delete and a row that are only in the log.
+   * Like collections, of which only the last may lie after the snapshot. Each has checkpoints and
+   * drafts, and a patch, a delete and a row that are only in the log.
    */
-  private static void checkFormat4(TidemarkClient client) {
+  private static void checkShops(TidemarkClient client, String names) {
     Map<String, Long> before = Map.of("a", 1L, "b", 2L, "c", 3L);
-    for (String name : List.of("first", "second")) {
+    for (String name : names.split(" ")) {
       Map.of("", Map.of("a", 10L, "c", 3L, "d", 4L), "/copy", before, "/empty", Map.of("z", 26L))
           .forEach(
               (draft, rows) ->
@@ -189,7 +213,9 @@ class UpgradeTest {
     assertThatThrownBy(() -> admin.publish(name, "wider", checked))
         .hasMessageContaining("from before 0.4.0");
     PublishRequest asItIs = checked.discardingChanges();
-    assertThat(rows(client, name, admin.publish(name, "wider", asItIs)))
+    long published = admin.publish(name, "wider", asItIs);
+    assertThat(rows(client, name, published)).as("it has followed no more").isEqualTo(latest);
+    assertThat(rows(client, name, admin.rollback(name, "before-" + published)))
         .isEqualTo(Map.of("a", 10L, "c", 30L, "d", 40L));
     assertThat(rows(client, name, admin.rollback(name, "patched")))
         .isEqualTo(Map.of("a", 10L, "c", 3L, "d", 4L));

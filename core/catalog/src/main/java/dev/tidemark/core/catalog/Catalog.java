@@ -16,7 +16,6 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.DraftName;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
@@ -125,16 +124,16 @@ public final class Catalog {
    * @return whether the batch was accepted
    */
   public boolean apply(RecordBatch batch) {
-    return apply(batch, FORMAT);
+    return apply(batch, this::replay);
   }
 
-  /** Applies a batch that was logged in {@code format}, with the meaning that it had then. */
-  public boolean apply(RecordBatch batch, int format) {
+  /** The same with another meaning of its records. For the upgrader. */
+  public boolean apply(RecordBatch batch, Consumer<CatalogRecord> meaning) {
     if (batch.position() != position
         || (batch.term() != RecordBatch.ANY_TERM && batch.term() != term)) {
       return false;
     }
-    batch.records().forEach(format < 5 ? new Upgrader(this, format)::replay : this::replay);
+    batch.records().forEach(meaning);
     position++;
     return true;
   }
@@ -198,10 +197,10 @@ public final class Catalog {
               edit ->
                   edit.sinceFork()
                       .apply(r, get(DraftName.owner(r.collection())), ageOf(r.collection())));
-      case CatalogRecord.Published r -> publish(r, SavedRows.of(get(r.draft())));
+      case CatalogRecord.Published r -> publish(r);
       case CatalogRecord.RolledBack r -> {
         SavedRows rows = get(r.collection()).checkpoint(r.checkpoint()).orElseThrow().rows();
-        edit(r, edit -> edit.switchTo(rows, 0, level));
+        edit(r, edit -> edit.switchTo(rows, 0));
       }
       case CatalogRecord.Checkpointed r -> checkpoint(r, SavedRows.of(get(r.collection())));
       case CatalogRecord.CheckpointedServed r -> {
@@ -215,10 +214,10 @@ public final class Catalog {
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec()));
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
       case CatalogRecord.Saved r -> {
-        save(r);
+        edit(r, edit -> save(edit, r));
         countWrites(r);
       }
-      case CatalogRecord.Positioned r -> edit(r, edit -> edit.position(level));
+      case CatalogRecord.Positioned r -> edit(r, CollectionEdit::position);
       case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
       case CatalogRecord.TailPromoted r ->
           edit(r, edit -> edit.promoteTail(r.length(), r.leaders()));
@@ -249,28 +248,21 @@ public final class Catalog {
   private void draft(CatalogRecord.Drafted record) {
     String owner = DraftName.owner(record.spec().name());
     SavedRows rows = SavedRows.of(get(owner));
-    draft(record, rows, List.of(), ChangesSinceFork.from(rows, true, ageOf(owner)));
-  }
-
-  void draft(
-      CatalogRecord.Drafted record,
-      SavedRows rows,
-      List<String> leftOut,
-      @Nullable ChangesSinceFork sinceFork) {
+    var sinceFork = ChangesSinceFork.from(rows, true, ageOf(owner));
     var draft =
-        new Draft(record.fromCurrent(), record.follows(), 0, 0, false, leftOut, false, sinceFork);
+        new Draft(record.fromCurrent(), record.follows(), 0, 0, false, List.of(), false, sinceFork);
     createDraft(record.spec(), draft, record.fromCurrent() ? rows : null);
   }
 
-  void publish(CatalogRecord.Published record, SavedRows ofDraft) {
+  private void publish(CatalogRecord.Published record) {
     CollectionState draft = get(record.draft());
     SavedRows rows =
         Objects.requireNonNull(draft.draft())
-            .published(ofDraft, get(record.collection()), record.discards());
-    edit(record, edit -> edit.switchTo(rows, draft.counters().change(), level));
+            .published(SavedRows.of(draft), get(record.collection()), record.discards());
+    edit(record, edit -> edit.switchTo(rows, draft.counters().change()));
   }
 
-  void checkpoint(CatalogRecord.Checkpointed record, SavedRows rows) {
+  private void checkpoint(CatalogRecord.Checkpointed record, SavedRows rows) {
     edit(record, edit -> edit.keep(new Checkpoint(record.name(), rows, record.expiresAt())));
   }
 
@@ -284,17 +276,10 @@ public final class Catalog {
             ? rows
             : new SavedRows(
                 rows.spec(), rows.through(), rows.storedBeyond(owner.current()), Map.of()));
-    if (record.withStranded()) {
-      CollectionState bare = get(record.name());
-      var edit = new CollectionEdit(bare);
-      edit.addWrites(owner.newestSpec(), owner.stranded());
-      collections.put(record.name(), edit.result());
-      loggedBytes += get(record.name()).loggedBytes() - bare.loggedBytes();
-    }
   }
 
   /** Its changes are numbered above the collection's, so they come after any row that it copies. */
-  private void createDraft(CollectionSpec spec, Draft draft, @Nullable SavedRows rows) {
+  public void createDraft(CollectionSpec spec, Draft draft, @Nullable SavedRows rows) {
     String name = spec.name();
     create(spec, Math.max(floor, get(DraftName.owner(name)).counters().change()), draft);
     if (rows != null) {
@@ -376,7 +361,7 @@ public final class Catalog {
   }
 
   /** Returns the collection's id. */
-  long remove(String name) {
+  public long remove(String name) {
     CollectionState gone = Objects.requireNonNull(collections.remove(name), name);
     loggedBytes -= gone.loggedBytes();
     countTail(gone, -1);
@@ -390,15 +375,9 @@ public final class Catalog {
     return gone.spec().id();
   }
 
-  void save(CatalogRecord.Saved saved) {
-    edit(saved, edit -> save(edit, saved));
-  }
-
   private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
     long change = edit.save(saved.change(), saved.external());
-    if (level >= FeatureLevels.SECOND
-        && saved.change() instanceof Change.Seal
-        && get(saved.collection()).spec().opaque()) {
+    if (saved.change() instanceof Change.Seal && get(saved.collection()).spec().opaque()) {
       edit.markMoved(saved.sources());
     }
     edit.reach(saved.sources());
@@ -421,7 +400,7 @@ public final class Catalog {
   }
 
   private void keepReceipt(String collection, CatalogRecord.Write write, long change) {
-    receipts.put(collection, write.asKept(collection, level), change);
+    receipts.put(collection, write.asKept(collection), change);
   }
 
   private void append(CollectionEdit edit, CatalogRecord.Appended record) {
@@ -435,7 +414,16 @@ public final class Catalog {
     countWrites(record, 1, rows);
   }
 
-  void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
+  /** For the upgrader. The collection must keep its shards. */
+  public void replace(CollectionState after) {
+    CollectionState before = get(after.spec().name());
+    collections.put(after.spec().name(), after);
+    countTail(before, -1);
+    countTail(after, 1);
+    loggedBytes += after.loggedBytes() - before.loggedBytes();
+  }
+
+  private void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
     CollectionState before = collection(record.collection()).orElseThrow();
     var edit = new CollectionEdit(before);
     change.accept(edit);

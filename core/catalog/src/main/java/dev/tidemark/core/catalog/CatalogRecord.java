@@ -17,7 +17,6 @@ import dev.tidemark.core.protocol.SearchUsage;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.NumberedKey;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
@@ -113,7 +112,7 @@ public sealed interface CatalogRecord {
    * Makes the draft that loads a checkpoint for a rollback.
    *
    * @param whole false to leave out the segments that the collection's current has
-   * @param withStranded whether the collection's {@link CollectionState#stranded} writes lie on top
+   * @param withStranded for the upgrader alone
    */
   record Staged(
       String name,
@@ -248,8 +247,8 @@ public sealed interface CatalogRecord {
      * new writes refused. So a scoped caller's numbers count only within the collection that it
      * writes to ({@code NumberedWritesTest}).
      */
-    Write asKept(String collection, int level) {
-      return numbered == null || scoped == null || level < FeatureLevels.SECOND
+    Write asKept(String collection) {
+      return numbered == null || scoped == null
           ? this
           : new Write(key, digest, numbered.within(collection));
     }

@@ -25,13 +25,11 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
-import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -120,11 +118,6 @@ public final class CollectionEdit {
     spec = newSpec;
   }
 
-  void redefineAtOnce(CollectionSpec newSpec) {
-    redefine(newSpec);
-    current = current.naming(null); // The state then gives current and next the new one.
-  }
-
   void place(Placement newPlacement, long revision) {
     if (!newPlacement.entries().equals(placement.entries())) {
       placedAt = revision;
@@ -210,7 +203,7 @@ public final class CollectionEdit {
   }
 
   /** Gives a draft, as its own next change, lines that were checked for {@code source}. */
-  void addLines(CollectionSpec source, List<TailEntry> entries) {
+  public void addLines(CollectionSpec source, List<TailEntry> entries) {
     List<TailEntry> own = entries.stream().map(each -> each.numbered(lastChange + 1)).toList();
     convert(Transfer.Kind.FOLLOWED, source, List.of(before.cutOf(own)), 0);
   }
@@ -299,7 +292,7 @@ public final class CollectionEdit {
    *
    * @param above no seal among them has a higher number, so every later write comes after them
    */
-  void openEdition(SavedRows rows, long above) {
+  public void openEdition(SavedRows rows, long above) {
     lastChange = Math.max(lastChange, above);
     next = null;
     waiting.clear();
@@ -312,15 +305,13 @@ public final class CollectionEdit {
   }
 
   /** Opens the edition of a publish or a rollback. */
-  void switchTo(SavedRows rows, long above, int level) {
+  void switchTo(SavedRows rows, long above) {
     openEdition(rows, above);
-    noteFurthest(FurthestPositions.of(before).afterSwitch(before.sources(), sources), level);
+    noteFurthest(FurthestPositions.of(before).afterSwitch(before.sources(), sources));
   }
 
-  public void noteFurthest(FurthestPositions positions, int level) {
-    if (level >= FeatureLevels.SECOND) {
-      furthest = positions;
-    }
+  public void noteFurthest(FurthestPositions positions) {
+    furthest = positions;
   }
 
   /** Fills a new draft: with the very segments if it can read them, and else shard by shard. */
@@ -343,33 +334,20 @@ public final class CollectionEdit {
     }
   }
 
-  /** Gives a stage writes that were built for {@code source}. Their rows keep their numbers. */
-  void addWrites(CollectionSpec source, List<Piece> writes) {
-    if (before.newestSpec().readsSegmentsOf(source)) {
-      waiting.add(
-          new Waiting.Seal(++lastChange, rename(writes.stream().map(Piece::segment).toList())));
-      sealed();
-    } else {
-      transfer(Transfer.Kind.FOLLOWED, source, writes);
-    }
-  }
-
   SinceForkEdit sinceFork() {
-    return Upgrader.awaitsUpgrade(before)
-        ? new Upgrader.OlderDraftEdit(this, before)
-        : new SinceForkEdit(this, before);
+    return new SinceForkEdit(this, before);
   }
 
-  Draft draft() {
+  public Draft draft() {
     return Objects.requireNonNull(draft);
   }
 
-  void set(Draft newer) {
+  public void set(Draft newer) {
     draft = newer;
   }
 
   /** Gives a draft a write that was built for {@code source}, as its own next change. */
-  void follow(CollectionSpec source, List<Segment> write) {
+  public void follow(CollectionSpec source, List<Segment> write) {
     if (write.getFirst().origin() == Segment.Origin.LINES) {
       addLines(source, TailCut.entries(write.getFirst()));
       return;
@@ -389,7 +367,7 @@ public final class CollectionEdit {
   }
 
   /** Gives a draft, as its own next change, what a worker is to make of these pieces. */
-  void convert(Transfer.Kind kind, CollectionSpec source, List<Piece> pieces, long after) {
+  public void convert(Transfer.Kind kind, CollectionSpec source, List<Piece> pieces, long after) {
     bring(kind, source, pieces, after, List.of());
   }
 
@@ -416,16 +394,10 @@ public final class CollectionEdit {
   }
 
   /**
-   * Takes back the collection's writes from seal {@code from} on, and their positions, but for
-   * those of the draft's {@code own} sources.
+   * Takes back these seals of the collection's writes, and their positions, but for those of the
+   * draft's {@code own} sources.
    */
-  void unfollow(long from, List<String> own) {
-    List<Waiting.Seal> rest =
-        before.sealsBehindNext().stream().filter(seal -> seal.number() >= from).toList();
-    List<Waiting.Seal> dropped =
-        rest.getFirst().isFollowed()
-            ? rest.stream().filter(Waiting.Seal::isFollowed).toList()
-            : UnmarkedSeals.followedFrom(before, from).orElseThrow();
+  void unfollow(List<Waiting.Seal> dropped, List<String> own) {
     sources = Followed.ofAll(dropped).undo(sources, own);
     Set<Long> numbers = dropped.stream().map(Waiting.Seal::number).collect(Collectors.toSet());
     waiting.removeIf(change -> change instanceof Waiting.Seal && numbers.contains(change.number()));
@@ -460,7 +432,7 @@ public final class CollectionEdit {
         .toList();
   }
 
-  void advance(Map<String, Long> reached) {
+  public void advance(Map<String, Long> reached) {
     sources = Sources.advance(sources, reached);
   }
 
@@ -480,7 +452,7 @@ public final class CollectionEdit {
     }
   }
 
-  void keep(Checkpoint checkpoint) {
+  public void keep(Checkpoint checkpoint) {
     forget(checkpoint.name());
     checkpoints = Stream.concat(checkpoints.stream(), Stream.of(checkpoint)).toList();
   }
@@ -530,9 +502,9 @@ public final class CollectionEdit {
     return List.copyOf(segments);
   }
 
-  void position(int level) {
+  void position() {
     waiting.clear();
-    waiting.addAll(OpaqueCompaction.positioned(before, level));
+    waiting.addAll(OpaqueCompaction.positioned(before));
   }
 
   void discard(long number) {
@@ -571,12 +543,9 @@ public final class CollectionEdit {
     return this;
   }
 
-  /** For the {@link Upgrader}. */
-  void clearFieldsOfFormat5() {
-    current = current.with(TailSpan.NONE);
-    next = next == null ? null : new Step(next.version().with(TailSpan.NONE), next.changes());
-    orderedAt = 0;
-    unseen = null;
+  /** For the upgrader. */
+  public void replaceSeals(UnaryOperator<Waiting.Seal> change) {
+    waiting.replaceAll(each -> each instanceof Waiting.Seal seal ? change.apply(seal) : each);
   }
 
   void abandonNext() {

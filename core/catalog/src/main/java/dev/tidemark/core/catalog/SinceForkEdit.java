@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Applies the records of a draft's {@link ChangesSinceFork}. An entry is first noted, and later
  * carried into the draft as a seal. Unless the draft {@link Draft#mirrors}, what is carried lies on
  * top of its own rows, and is lifted off before it gets more of those.
+ *
+ * <p>Its protected methods are where the upgrader replays the logs of earlier releases otherwise.
  */
-sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
+public class SinceForkEdit {
   /**
    * Bounds what a draft keeps on the coordinators' heaps while no worker folds the entries. A whole
    * tail fits.
@@ -39,17 +41,17 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
   /** A replay reads all the draft's rows, so long runs of writes are carried without one. */
   private static final long MAX_REPLAYED_BYTES = 2 << 20;
 
-  final CollectionEdit edit;
+  protected final CollectionEdit edit;
 
   /** The draft as it was before the record. */
   private final CollectionState before;
 
-  SinceForkEdit(CollectionEdit edit, CollectionState before) {
+  protected SinceForkEdit(CollectionEdit edit, CollectionState before) {
     this.edit = edit;
     this.before = before;
   }
 
-  void apply(CatalogRecord.OfChangesSinceFork record, CollectionState collection, long age) {
+  public void apply(CatalogRecord.OfChangesSinceFork record, CollectionState collection, long age) {
     switch (record) {
       case CatalogRecord.Followed followed -> followSeal(collection, followed, age);
       case CatalogRecord.FollowedTail followed -> followTail(collection, followed, age);
@@ -71,9 +73,6 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
     var seal = (Waiting.Seal) collection.waiting().getLast();
     if (isFull(record.byFilter())) {
       edit.set(edit.draft().afterOverrun());
-    } else if (edit.draft().sinceFork() == null) {
-      edit.advance(record.sources());
-      edit.follow(collection.newestSpec(), seal.segments());
     } else {
       note(collection, seal.number(), seal.segments(), record.byFilter());
       mirror(record.sources(), age);
@@ -83,13 +82,9 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
   /** Notes the collection's newest small writes as they are, in runs that one job can build. */
   private void followTail(CollectionState collection, CatalogRecord.FollowedTail record, long age) {
     List<TailEntry> left = collection.tail().log().readAfter(record.after());
-    var moved = new HashMap<>(collection.sources());
-    moved.entrySet().removeAll(before.sources().entrySet());
+
     if (isFull(record.byFilter())) {
       edit.set(edit.draft().afterOverrun());
-    } else if (edit.draft().sinceFork() == null) {
-      edit.advance(moved);
-      edit.addLines(collection.newestSpec(), left);
     } else {
       while (!left.isEmpty()) {
         List<TailEntry> run = TailEntry.firstOf(left, Tail.JOB_BYTES);
@@ -97,11 +92,17 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
         note(collection, through, List.of(collection.cutOf(run).segment()), record.byFilter());
         left = collection.tail().log().readAfter(through);
       }
-      mirror(moved, age);
+      mirror(movedIn(collection), age);
     }
   }
 
-  private boolean isFull(boolean byFilter) {
+  protected Map<String, Long> movedIn(CollectionState collection) {
+    var moved = new HashMap<>(collection.sources());
+    moved.entrySet().removeAll(before.sources().entrySet());
+    return moved;
+  }
+
+  protected boolean isFull(boolean byFilter) {
     ChangesSinceFork sinceFork = edit.draft().sinceFork();
     return (sinceFork != null
             && (sinceFork.entries().size() >= Draft.MAX_WAITING
@@ -110,7 +111,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
         || (edit.draft().follows() && before.waiting().size() >= Draft.MAX_WAITING);
   }
 
-  long maxLoggedBytes() {
+  protected long maxLoggedBytes() {
     return MAX_LOGGED_BYTES;
   }
 
@@ -122,7 +123,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
             .with(new ChangesSinceFork.Entry(through, edit.rename(segments), byFilter, null)));
   }
 
-  void noteDefinition(CollectionSpec newest) {
+  protected void noteDefinition(CollectionSpec newest) {
     if (!newest.hasLayoutOf(sinceFork().source())) {
       set(sinceFork().withSource(newest, false));
     }
@@ -139,7 +140,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
     }
   }
 
-  void markFollowed(Set<String> sources) {
+  protected void markFollowed(Set<String> sources) {
     edit.markFollowed(Followed.moving(sources, before.sources()));
   }
 
@@ -148,8 +149,14 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
     set(sinceFork().disowning(sources));
   }
 
+  protected List<Waiting.Seal> followedFrom(long seal) {
+    return before.sealsBehindNext().stream()
+        .filter(it -> it.number() >= seal && it.isFollowed())
+        .toList();
+  }
+
   private void unfollow(long from) {
-    edit.unfollow(from, sinceFork().ownSources());
+    edit.unfollow(followedFrom(from), sinceFork().ownSources());
     set(sinceFork().missing("the writes from the one that blocked it on"));
     edit.set(edit.draft().afterUnfollowing());
   }
@@ -159,13 +166,14 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
   }
 
   /** Lays the entries, the start's revisions or both on the draft's rows. */
-  void carry(CatalogRecord.Carried record, long age) {
+  protected void carry(CatalogRecord.Carried record, long age) {
     // Laid on last, a revision would be lost wherever an entry writes its row again (RebuildTest).
     layTombstones(record);
     layEntries(record, edit.draft().follows() ? null : sinceFork().taken(), age);
   }
 
-  void layEntries(CatalogRecord.Carried record, @Nullable CollectionSpec taken, long age) {
+  protected void layEntries(
+      CatalogRecord.Carried record, @Nullable CollectionSpec taken, long age) {
     boolean tombstones = record.tombstones();
     ChangesSinceFork.Overlay old = sinceFork().overlay();
     carryEntries(
@@ -178,11 +186,11 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
         age);
   }
 
-  SavedRows savedRowsOf(CollectionState draft) {
+  protected SavedRows savedRowsOf(CollectionState draft) {
     return SavedRows.of(draft);
   }
 
-  void layTombstones(CatalogRecord.Carried record) {
+  protected void layTombstones(CatalogRecord.Carried record) {
     if (record.tombstones()) {
       long start = sinceFork().start().through();
       edit.convert(
@@ -215,12 +223,12 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
   }
 
   /** Whether it has deletes by filter that can run again on the draft's own rows. */
-  boolean canRunAgain(ChangesSinceFork.Entry entry) {
+  protected boolean canRunAgain(ChangesSinceFork.Entry entry) {
     return hasFilters(entry);
   }
 
   /** Has a worker run the first entry again, and maybe later ones. Returns how many. */
-  int runAgain(List<ChangesSinceFork.Entry> entries, long after) {
+  protected int runAgain(List<ChangesSinceFork.Entry> entries, long after) {
     List<ChangesSinceFork.Entry> played = replayedTogether(entries);
     List<Piece> pieces = played.stream().flatMap(each -> each.pieces().stream()).toList();
     edit.convert(Transfer.Kind.REPLAYED, sinceFork().source(), pieces, after);
@@ -269,7 +277,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
                         || !draft.needsRowsFor(segment.content())));
   }
 
-  boolean copyJudgesAlike(ChangesSinceFork.Entry entry, long age) {
+  protected boolean copyJudgesAlike(ChangesSinceFork.Entry entry, long age) {
     return !entry.byFilter()
         && !sinceFork().mayLackExpiries(age)
         && before.newestSpec().fields().containsAll(sinceFork().source().fields());
@@ -322,7 +330,7 @@ sealed class SinceForkEdit permits Upgrader.Format4DraftEdit {
     return !run.isEmpty();
   }
 
-  ChangesSinceFork sinceFork() {
+  protected ChangesSinceFork sinceFork() {
     return Objects.requireNonNull(edit.draft().sinceFork());
   }
 

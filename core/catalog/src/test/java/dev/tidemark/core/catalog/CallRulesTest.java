@@ -247,27 +247,6 @@ class CallRulesTest {
     assertRefused(() -> twice.renew(twice.forAttempt(), expired), ErrorCode.UNAVAILABLE);
   }
 
-  @Test
-  void aReceiptOfFormat3AnswersItsOwnCallAndNoOther() {
-    carryOut(guard(CREATE));
-    var call = new Call.Guarded<>(new Call.SetCopies("shop", 2), "k", 7, catalog.token());
-    long digest = CallRules.receipt(catalog, call).change();
-    catalog.replay(new CatalogRecord.Called(Receipts.key(0, "call k"), List.of(), digest, 0));
-
-    assertThat(CallRules.isRepeat(catalog, call)).isTrue();
-    var other = new Call.Create(SHOP.named("other"), 0);
-    assertThat(CallRules.isRepeat(catalog, new Call.Guarded<>(other, "k", 99, catalog.token())))
-        .isFalse();
-  }
-
-  @Test
-  void aWriteInASharedSealOfFormat1IsStillARepeat() {
-    carryOut(guard(CREATE));
-    List<Long> keys = List.of(Receipts.key(1, "key k"), Receipts.key(1, "share 7 k"));
-    catalog.replay(new CatalogRecord.Saved("shop", SEAL, keys, 0, null));
-    assertThat(write(catalog.token())).contains(new Call.Saved(1, true));
-  }
-
   private Optional<Call.Saved> write(WriteToken token) {
     return CallRules.earlier(catalog, shop(), new Call.Write("k", 7, token));
   }

@@ -9,7 +9,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.KeySequence;
 import dev.tidemark.model.KeySequence.Ticket;
 import dev.tidemark.model.NumberedKey;
@@ -97,7 +96,7 @@ class NumberedWritesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aTenantWhoKnowsAWritersNameReachesOnlyItsOwnCollection(boolean ownerIsScoped) {
-    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+
     Sent first = numbered("a", 0, ownerIsScoped);
     attempt(first);
 
@@ -110,7 +109,7 @@ class NumberedWritesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLateTwinIsRefusedWhicheverAccessTokenItCameWith(boolean scoped) {
-    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SECOND));
+
     attempt(numbered("a", 0, scoped));
     attempt(numbered("a", 1, scoped));
     catalog.replay(new CatalogRecord.EpochStarted());
@@ -118,14 +117,6 @@ class NumberedWritesTest {
 
     assertRefused(numbered("a", 0, scoped), ErrorCode.FORGOTTEN);
     assertRefused(numbered("a", 0, !scoped), ErrorCode.FORGOTTEN);
-  }
-
-  @Test
-  void atTheFirstLevelAFloorIsWhereTheLastReleaseLooksForIt() {
-    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
-    attempt(numbered("a", 0, true));
-
-    assertThat(catalog.image().receipts().windows().getFirst().writer()).isEqualTo("w");
   }
 
   private Sent numbered(String collection, long number, boolean scoped) {

@@ -11,7 +11,6 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
-import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
@@ -135,24 +134,6 @@ class SinceForkEditTest {
     List<Waiting.Seal> seals = catalog.collection(DRAFT).orElseThrow().sealsBehindNext();
     assertThat(seals.stream().mapToInt(seal -> seal.segments().size()).sum()).isEqualTo(601);
     assertThat(seals).hasSizeLessThan(10);
-  }
-
-  @Test
-  void aCopyOf030IsRefusedOnceItsIndexesAreNotItsCollections() {
-    var plain = Map.<String, IndexSettings>of("day", new IndexSettings.Text("standard"));
-    var spec = new CollectionSpec("old", 0, 1, 1, List.of(Field.of("day", FieldType.TEXT)), plain);
-    catalog.replay(new CatalogRecord.Created(spec));
-    var copy = new CatalogRecord.Drafted(spec.named("old/copy"), true, true);
-    catalog.apply(new RecordBatch(catalog.position(), catalog.term(), List.of(copy)), 2);
-    CollectionState draft = catalog.collection("old/copy").orElseThrow();
-    CollectionState old = catalog.collection("old").orElseThrow();
-    assertThat(draft.draft().obstacle(old, draft)).isEmpty();
-
-    var folded = old.spec().withIndex("day", new IndexSettings.Text("folded", 2));
-    catalog.replay(new CatalogRecord.Redefined("old", folded));
-    assertThat(draft.draft().obstacle(catalog.collection("old").orElseThrow(), draft)).isPresent();
-    save("old", 0);
-    assertThat(draft.draft().obstacle(catalog.collection("old").orElseThrow(), draft)).isPresent();
   }
 
   /** Its lines share one filter, and each gets its own once they are rewritten or merged. */

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.collection.Sources;
 import dev.tidemark.core.catalog.history.SavedCollection;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.SourceHistory;
 import dev.tidemark.model.SourcePosition;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class SourceHistoryTest {
   private static final CollectionSpec SHOP =
       new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of());
-  private static final CatalogRecord FINALIZE = new CatalogRecord.LevelRaised(FeatureLevels.SECOND);
+
   private static final CatalogRecord CHECKPOINT =
       new CatalogRecord.Checkpointed("shop", "good", 99);
   private static final CatalogRecord ROLLBACK = new CatalogRecord.RolledBack("shop", "good");
@@ -34,7 +34,7 @@ class SourceHistoryTest {
 
   @Test
   void aMarkGoesBackWithItsPositionAndTheFurthestStays() {
-    catalog.replay(FINALIZE);
+
     write("feed=1; mark=4294967295");
     catalog.replay(CHECKPOINT);
     write("feed=5; mark=50");
@@ -53,7 +53,7 @@ class SourceHistoryTest {
 
   @Test
   void aWriteIsRefusedUnderAnotherHistoryThoughItsOwnPositionHasNotMoved() {
-    catalog.replay(FINALIZE);
+
     catalog.replay(CHECKPOINT);
     refusesAWriteFromBefore(ROLLBACK);
     refusesAWriteFromBefore(new CatalogRecord.NumbersSkipped(1_000));
@@ -69,21 +69,20 @@ class SourceHistoryTest {
   }
 
   @Test
-  void belowTheLevelNothingIsKeptAndTheHistorySaysSoLater() {
+  void afterARollbackAtFeatureLevel1TheHistorySaysThatItDoesNotKnow() {
 
     catalog.replay(CHECKPOINT);
     write("feed=1");
-    catalog.replay(ROLLBACK);
+    Upgrader.apply(catalog, new RecordBatch(0, List.of(ROLLBACK)), 5);
     assertThat(catalog.get("shop").furthest()).isNull();
 
-    catalog.replay(FINALIZE);
     catalog.replay(ROLLBACK);
     assertThat(history().furthest()).isNull();
   }
 
   @Test
   void norCanARestoredCollectionSayHowFarItHadCome() {
-    catalog.replay(FINALIZE);
+
     SavedCollection saved = SavedCollection.of(catalog.image(), "shop").orElseThrow();
     catalog.replay(DROP);
     catalog.replay(saved.into(catalog, 1_000));

@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.calls.NameGuards;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.UpgradeStatus;
@@ -12,8 +11,7 @@ final class Upgrades {
 
   /**
    * A new cluster has no earlier release to go back to, and so begins at the highest level, unless
-   * the shell sees that it replaces another. One that has skipped a release, by a full stop, moves
-   * up to the lowest that this one can write.
+   * the shell sees that it replaces another. Any other has at least the lowest.
    */
   static void begin(PlannerState planner, boolean isNew) {
     record(
@@ -26,7 +24,7 @@ final class Upgrades {
   private static boolean record(PlannerState planner, int level) {
     boolean rises = level > planner.catalog().level();
     if (rises) {
-      NameGuards.beforeLevel(planner.catalog(), level).forEach(planner::record);
+
       planner.record(new CatalogRecord.LevelRaised(level));
     }
     return rises;

@@ -45,8 +45,7 @@ class BegunBeforeABreakTest {
   enum Break {
     BACKUP,
     ARCHIVE,
-    BACKUP_BELOW_LEVEL_TWO,
-    ARCHIVE_BELOW_LEVEL_TWO,
+
     FORCED,
     OLD_DISKS
   }
@@ -163,18 +162,6 @@ class BegunBeforeABreakTest {
         .allMatch(piece -> piece.id() > BASE)
         .extracting(Piece::content)
         .isEqualTo(saved.stream().map(Piece::content).toList());
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"BACKUP_BELOW_LEVEL_TWO", "ARCHIVE_BELOW_LEVEL_TWO"})
-  void belowLevelTwoItsChangesAreDatedByTheirFilesOrWait(Break kind) {
-    long listed = fillOwn();
-    List<Change> changes = changesOf(listed);
-    goBack(kind, rig.log.image());
-
-    for (Change change : changes) {
-      assertConflict(ofOwn(change), change.objects().isEmpty() ? "without files" : "too long ago");
-    }
   }
 
   /** Returns the id of its one segment. */
@@ -345,8 +332,6 @@ class BegunBeforeABreakTest {
         switch (kind) {
           case BACKUP -> new Catalog(Restore.into(fresh, to, base));
           case ARCHIVE -> InPlaceRestore.into(fresh, to, base);
-          case BACKUP_BELOW_LEVEL_TWO -> new Catalog(Restore.into(CatalogImage.EMPTY, to, base));
-          case ARCHIVE_BELOW_LEVEL_TWO -> InPlaceRestore.into(CatalogImage.EMPTY, to, base);
           case FORCED -> Breaks.forced(to, base);
           case OLD_DISKS -> {
             var catalog = new Catalog(to);

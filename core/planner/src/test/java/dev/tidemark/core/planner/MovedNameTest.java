@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Receipts;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;
@@ -443,7 +444,9 @@ class MovedNameTest {
   }
 
   private void upgradeFromLevel1(String cell) {
-    service.cell(cell).log.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
+    Catalog log = service.cell(cell).log;
+    log.replay(new CatalogRecord.LevelRaised(FeatureLevels.FIRST));
+    Upgrader.conversion(log).ifPresent(log::apply);
     service.failOver(cell);
   }
 

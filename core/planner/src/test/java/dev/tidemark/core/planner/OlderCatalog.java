@@ -1,11 +1,13 @@
 package dev.tidemark.core.planner;
 
 import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.collection.CollectionState;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.FileName;
@@ -24,7 +26,7 @@ final class OlderCatalog {
   }
 
   void log(CatalogRecord... records) {
-    catalog.apply(new RecordBatch(catalog.position(), List.of(records)), format);
+    Upgrader.apply(catalog, new RecordBatch(catalog.position(), List.of(records)), format);
   }
 
   /** Saves one line, which is an edit or not. */
@@ -53,6 +55,8 @@ final class OlderCatalog {
 
   /** Its node loads no version from this one on. */
   Rig upgrade(long loadsBefore) {
+    Upgrader.conversion(catalog).ifPresent(batch -> Upgrader.apply(catalog, batch, 5));
+    assertThat(Upgrader.conversion(catalog)).as("a second conversion").isEmpty();
     var rig = new Rig(catalog);
     rig.logStalls = true;
     rig.addNodes(1, 100_000 * MB);

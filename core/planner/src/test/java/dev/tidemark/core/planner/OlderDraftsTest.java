@@ -12,11 +12,9 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.known.KnownBug;
-import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Piece;
@@ -27,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A draft that 0.4.0 began is carried over by this release's rules, or refused. */
@@ -69,7 +66,7 @@ class OlderDraftsTest {
 
   private static Optional<String> obstacle(Rig rig) {
     CollectionState draft = rig.state(DRAFT);
-    return draft.draft().obstacle(rig.state("shop"), draft);
+    return draft.draft().obstacle(rig.state("shop"));
   }
 
   /** It laid the old revisions on last, and had two jobs for each delete. */
@@ -162,7 +159,7 @@ class OlderDraftsTest {
   }
 
   @Test
-  @KnownBug(id = "ROW-37", fails = "make the draft again")
+  @KnownBug(id = "ROW-37", limit = "upgrading.md", fails = "make the draft again")
   void oneWhoseWritesWereMergedIsPublishedToo() {
     mergeOwnWriteBehindBlockedOne();
 
@@ -203,7 +200,7 @@ class OlderDraftsTest {
   /** Upgrades, fails every conversion of a write, and publishes with discard_changes. */
   private Rig publishBlocked() {
     Rig rig = old.upgrade();
-    rig.call(new Call.Upgrade(FeatureLevels.SECOND));
+
     failConversions(rig);
     publishDiscarding(rig, "key");
     return rig;
@@ -238,15 +235,32 @@ class OlderDraftsTest {
     return rig.state("shop").current().pieces().stream().map(Piece::content).toList();
   }
 
-  @ParameterizedTest
-  @CsvSource({"DATE, false, false", "KEYWORD, false, true", "DATE, true, true"})
-  void oneWithSomeIsRefusedIfItMayHaveMisjudged(FieldType type, boolean aged, boolean refused) {
-    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, type), true, true));
-    for (int epoch = 0; aged && epoch < BuildRules.DAY_EPOCHS; epoch++) {
-      old.log(new CatalogRecord.EpochStarted());
-    }
+  @Test
+  void oneWithWritesOfItsOwnAndEditsOfItsCollectionIsPublishedOnlyByDiscarding() {
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DATE), true, true));
     deleteByFilter(1);
-    old.save(DRAFT, 0);
-    assertThat(obstacle(old.upgrade()).isPresent()).isEqualTo(refused);
+    Content own = old.save(DRAFT, 0);
+    Rig rig = old.upgrade();
+    assertThat(obstacle(rig)).isPresent();
+
+    publishDiscarding(rig, "key");
+    assertThat(served(rig)).contains(own);
+  }
+
+  @Test
+  void aCopyOf030KeepsItsRowsAndFollowsNoMore() {
+    var older = new OlderCatalog(2);
+    older.log(new CatalogRecord.Created(spec("shop", 1, FieldType.DATE)));
+    older.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DATE), true, true));
+    Content followed = older.save("shop", 0);
+    older.log(new CatalogRecord.Followed(DRAFT, Map.of(), false));
+    Content own = older.save(DRAFT, 0);
+    Rig rig = older.upgrade();
+    rig.write("shop", 100);
+    assertThat(rig.state(DRAFT).draft().overrun()).as("what tells 0.6.0 so").isTrue();
+    assertThat(obstacle(rig)).get().asString().contains("from before 0.4.0");
+
+    publishDiscarding(rig, "key");
+    assertThat(served(rig)).containsExactly(followed, own);
   }
 }

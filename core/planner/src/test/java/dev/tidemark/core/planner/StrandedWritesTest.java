@@ -25,12 +25,19 @@ class StrandedWritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1", "false, 2", "true, 1"})
-  void theWayOutKeepsThem(boolean behindRollback, int blockedShards) {
+  @CsvSource({"false, 1, true", "false, 2, true", "true, 1, true", "false, 2, false"})
+  void aDraftKeepsThem(boolean behindRollback, int blockedShards, boolean hasCheckpoint) {
     var old = new OlderCatalog(2);
     old.log(new CatalogRecord.Created(spec("shop", 1)));
     Content kept = old.save("shop", 0);
-    old.log(new CatalogRecord.Checkpointed("shop", "good", Checkpoint.NEVER));
+    if (hasCheckpoint) {
+      // Each switch leaves one, which lasts a day.
+      old.log(new CatalogRecord.Checkpointed("shop", "before-3", Checkpoint.NEVER));
+    } else {
+      old.log(
+          new CatalogRecord.NextChosen("shop", List.of(1L)),
+          new CatalogRecord.Promoted("shop", null));
+    }
     if (behindRollback) {
       old.save("shop", 0);
       old.log(new CatalogRecord.Checkpointed("shop", "lost", Checkpoint.NEVER));
@@ -49,20 +56,21 @@ class StrandedWritesTest {
     assertThat(rig.state("shop").opening()).isNotNull();
 
     var replies = new ArrayList<Object>();
-    var call = new Call.Guarded<>(new Call.Rollback("shop", "good"), "key", rig.log.token());
+    var publish = new Call.Publish("shop", "shop/stranded", null, 0.0, true, true);
+    var call = new Call.Guarded<>(publish, "key", rig.log.token());
     rig.offer(call, replies::add, replies::add);
     for (Job.Convert job : new FakeWorker(rig).work(1_000, Job.Convert.class)) {
       assertThat(job.inputs()).extracting(Piece::content).containsExactly(stranded);
-      String stage = job.rules().spec().name();
-      stranded = rig.content(stage, ShardSet.of(0), 1, 100);
+      String draft = job.rules().spec().name();
+      stranded = rig.content(draft, ShardSet.of(0), 1, 100);
       List<Long> inputs = List.of(job.inputs().getFirst().id());
-      rig.call(rig.submit(stage, new Change.Fold(inputs, List.of(stranded))));
+      rig.call(rig.submit(draft, new Change.Fold(inputs, List.of(stranded))));
     }
     rig.pass(1_000);
     rig.nodes.get("n1").loadsBefore = Long.MAX_VALUE;
     rig.report(rig.nodes.get("n1"));
 
-    assertThat(replies).singleElement().isInstanceOf(Call.Saved.class);
+    assertThat(replies).singleElement().isInstanceOf(Call.Published.class);
     assertThat(rig.state("shop").current().pieces())
         .extracting(Piece::content)
         .containsExactly(kept, stranded);

@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.LogEntry;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import dev.tidemark.store.ArchiveStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class LogReplay {
       }
       if (!(Format.decode(entry.bytes(), LogEntry.class)
               instanceof LogEntry.Planned(RecordBatch batch, _))
-          || !catalog.apply(batch, Format.of(entry.bytes()))) {
+          || !Upgrader.apply(catalog, batch, Format.of(entry.bytes()))) {
         return;
       }
       timeMs = Math.max(timeMs, entry.timeMs());

@@ -74,7 +74,7 @@ public final class CallRules {
     if (missing && call.call() instanceof Call.About && !(call.call() instanceof Call.Drop)) {
       return false;
     }
-    Optional<Receipt> receipt = find(catalog, call).or(() -> ofFormat3(catalog, call));
+    Optional<Receipt> receipt = find(catalog, call);
     if (call.call() instanceof Call.Switch it) {
       Optional<Receipt> body = catalog.receipts().find(idOf(catalog, it), bodyText(call));
       if (body.isPresent() && !RecreatedCollections.isOfBody(body.get().change(), call.digest())) {
@@ -98,18 +98,6 @@ public final class CallRules {
       }
     }
     return false;
-  }
-
-  /**
-   * Up to format 3 all collections shared their keys, so only the digest shows whose a receipt is.
-   * Its key is a hash, which no upgrade can turn into today's ({@code CallRulesTest}).
-   */
-  private static Optional<Receipt> ofFormat3(Catalog catalog, Call.Guarded<?> call) {
-    return catalog
-        .receipts()
-        .find(Receipts.key(0, "call " + call.key()))
-        .filter(it -> !(call.call() instanceof Call.Switch))
-        .filter(it -> it.change() == 0 || it.change() == digest(catalog, call));
   }
 
   /** The second receipt of a switch, whose first has its change in place of its digest. */
@@ -301,10 +289,8 @@ public final class CallRules {
     if (write.token() != null && mayBeNew(write, write.token(), receipt)) {
       requireUnexpired(catalog, receipt, write.token());
     }
-    // Format 1 kept the digest of a write in a shared seal in the name of a second receipt.
-    long shared = Receipts.key(spec.id(), "share " + write.digest() + " " + write.key());
-    if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest())
-        && catalog.receipts().find(shared).isEmpty()) {
+
+    if (!RecreatedCollections.isOfBody(receipt.digest(), write.digest())) {
       throw conflict(ANOTHER_BODY, receipt.change());
     }
     // The repeat of a withdrawn seal got 200, and was never served. Saved again, a late twin would

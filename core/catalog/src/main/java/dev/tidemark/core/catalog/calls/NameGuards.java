@@ -11,7 +11,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,19 +49,13 @@ public final class NameGuards {
   /** The subject that lasts as long as the guards from below feature level 2. */
   private static final String EARLIER = "the earlier release's guards";
 
+  /** What the upgrader records as a catalog leaves that level. */
+  public static final CatalogRecord UNTRACED = new CatalogRecord.Called(0, List.of(EARLIER), 0, 0);
+
   /** What to tell whoever wants to move a collection while guards {@link #canMove} not. */
   public static final String AWAIT_LEVEL = "Wait until ten minutes after the upgrade";
 
   private NameGuards() {}
-
-  /** What to record before a catalog's level is raised to {@code level}. */
-  public static List<CatalogRecord> beforeLevel(Catalog catalog, int level) {
-    // The first cell also warns those who would move a name out of another.
-    boolean hasGuards = catalog.receipts().size() > 0 || catalog.directory().names() > 0;
-    return catalog.level() < FeatureLevels.SECOND && hasGuards
-        ? List.of(new CatalogRecord.Called(0, List.of(EARLIER), 0, 0))
-        : List.of();
-  }
 
   /** False while there may be receipts from feature level 1, which do not say what they guard. */
   public static boolean canMove(Catalog catalog) {

@@ -148,20 +148,6 @@ public record CollectionState(
         : null;
   }
 
-  /**
-   * The writes that 0.3.0 saved behind a publish or rollback that is still not served. No later
-   * release saves one there.
-   */
-  public List<Piece> stranded() {
-    return opening() == null || draft != null
-        ? List.of()
-        : waiting.stream()
-            .skip(1)
-            .filter(Waiting.Seal.class::isInstance)
-            .flatMap(seal -> seal.pieces().stream())
-            .toList();
-  }
-
   /** Whether current names an older definition than the one that has been acknowledged. */
   public boolean awaitsDefinition() {
     return !newestSpec().definition().equals(current.definition());

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.Field;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import java.util.Collections;
@@ -20,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param filled the last of the seals that bring it the collection's rows, if it is a copy
  * @param lastOwn its newest seal that was not carried over from the collection
  * @param overrun whether it has missed writes, since too many had piled up since the fork
- * @param leftOut in a draft of format 2: the collection's fields that it was made without
+ * @param leftOut unused. It keeps its place, and what 0.3.0 put there, while 0.6.0 may come back.
  * @param changed whether it has had a change of its own
- * @param sinceFork null in a draft of format 2, which does not know where it began, and in one that
- *     only loads a checkpoint for a rollback
+ * @param sinceFork null if it does not know where it began, as one that only loads a checkpoint for
+ *     a rollback
  */
 public record Draft(
     boolean fromCurrent,
@@ -86,10 +85,9 @@ public record Draft(
    */
   public boolean takesWritesOf(CollectionState collection) {
     return !overrun
-        && (sinceFork == null
-            ? follows
-            : sinceFork.isOf(collection)
-                && (sinceFork.missed() == null || (follows && !collection.spec().opaque())));
+        && sinceFork != null
+        && sinceFork.isOf(collection)
+        && (sinceFork.missed() == null || (follows && !collection.spec().opaque()));
   }
 
   /**
@@ -102,24 +100,14 @@ public record Draft(
   }
 
   /** Why publishing it would lose something that its collection has acknowledged, if it would. */
-  public Optional<String> obstacle(CollectionState collection, CollectionState draft) {
+  public Optional<String> obstacle(CollectionState collection) {
     CollectionSpec spec = collection.newestSpec();
+    if (sinceFork == null) {
+      return Optional.of(
+          "the draft is from before 0.4.0, and may lack later changes of " + spec.name());
+    }
     if (overrun) {
       return Optional.of(OVERRUN);
-    }
-    if (sinceFork == null) {
-      boolean sawAll =
-          hasIndexesOf(spec, draft.newestSpec())
-              && (collection.counters().seal() == 0
-                  || (mirrors()
-                      && spec.edition() == 0
-                      && !spec.opaque()
-                      && !draft.newestSpec().retypesAnyOf(spec)))
-              && leftOut.containsAll(spec.fieldsNotIn(draft.newestSpec()));
-      return sawAll
-          ? Optional.empty()
-          : Optional.of(
-              "the draft is from before 0.4.0, and may lack later changes of " + spec.name());
     }
     if (!sinceFork.isOf(collection)) {
       return Optional.of(
@@ -128,18 +116,6 @@ public record Draft(
     }
     return Optional.ofNullable(sinceFork.missed())
         .map(what -> "the draft cannot take over %s, which would be lost".formatted(what));
-  }
-
-  /**
-   * Without {@link #sinceFork}, other settings may be the draft's choice or the collection's later
-   * one.
-   */
-  private static boolean hasIndexesOf(CollectionSpec collection, CollectionSpec draft) {
-    return collection.fields().stream()
-        .filter(draft.fields()::contains)
-        .map(Field::name)
-        .allMatch(
-            name -> Objects.equals(collection.indexes().get(name), draft.indexes().get(name)));
   }
 
   /** Its rows, with the positions of sources that its collection has after its publish. */

@@ -2,7 +2,6 @@ package dev.tidemark.core.catalog.collection;
 
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
-import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -134,15 +133,12 @@ public final class OpaqueCompaction {
   }
 
   /** The waiting changes, once the compaction that is the last of them is in its place. */
-  public static List<Waiting> positioned(CollectionState state, int level) {
+  public static List<Waiting> positioned(CollectionState state) {
     var waiting = new ArrayList<>(state.waiting());
     var saved = (Waiting.Compaction) waiting.removeLast();
     var compaction = new OpaqueCompaction(state, saved.inputs());
     List<Segment> outputs = saved.outputs().stream().map(compaction::numbered).toList();
-    List<Long> mixed =
-        level < FeatureLevels.SECOND
-            ? List.of()
-            : compaction.sealsMixedInto(outputs.stream().map(Segment::content).toList());
+    List<Long> mixed = compaction.sealsMixedInto(outputs.stream().map(Segment::content).toList());
     compaction.seal.ifPresentOrElse(
         seal ->
             waiting.set(waiting.indexOf(seal), compaction.amended(seal, outputs).keeping(mixed)),

@@ -124,22 +124,12 @@ public final class Breaks {
    * that they hold for the new one of that number.
    */
   public static Catalog forced(CatalogImage live, long base) {
-    return forced(live, base, Catalog.FORMAT);
-  }
-
-  /** With the meaning that it had when it was logged in {@code format}. */
-  public static Catalog forced(CatalogImage live, long base, int format) {
-    Catalog catalog;
-    if (format < 4) {
-      catalog = new Catalog(Restore.again(live, base));
-    } else {
-      long above = above(Restore.highest(live), base);
-      var fork = new Provenance.Fork(live.position(), above, base, Restore.isNew(live));
-      catalog = new Catalog(Restore.again(live, above).with(live.provenance().forked(fork)));
-      catalog.revisions().resume(live, above);
-      catalog.directory().awaitOthers();
-      catalog.directory().remain(CellDirectory.idOf(live));
-    }
+    long above = above(Restore.highest(live), base);
+    var fork = new Provenance.Fork(live.position(), above, base, Restore.isNew(live));
+    var catalog = new Catalog(Restore.again(live, above).with(live.provenance().forked(fork)));
+    catalog.revisions().resume(live, above);
+    catalog.directory().awaitOthers();
+    catalog.directory().remain(CellDirectory.idOf(live));
     for (CollectionState state : live.collections()) {
       catalog.replay(new CatalogRecord.Placed(state.spec().name(), state.placement()));
     }

@@ -54,11 +54,6 @@ public final class HistoryRules {
           "segment %d is from before a restore or forced start, which may have undone what this change builds on; list the segments and work it out again"
               .formatted(older.getFirst()));
     }
-    // Below feature level 2 they keep their ids, so only its files' upload epoch dates a change.
-    if (call.change().objects().isEmpty() && catalog.uploadFloor() < loss) {
-      throw conflict(
-          "a change without files does not show that it began after the last restore or forced start; work it out again once that is ten minutes past");
-    }
   }
 
   /**

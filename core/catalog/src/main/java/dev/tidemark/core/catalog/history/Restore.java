@@ -74,7 +74,7 @@ public final class Restore {
   }
 
   /** A catalog with its own collections under new numbers, which are all placed afresh. */
-  static CatalogImage again(CatalogImage live, long base) {
+  public static CatalogImage again(CatalogImage live, long base) {
     return into(live, live, base, Map.of());
   }
 

@@ -70,7 +70,7 @@ public record SavedCollection(CollectionState state, long uploadEpoch, long age,
             SegmentRenumbering.of(
                 Restore.renumbered(state, above, catalog.uploadEpoch() - uploadEpoch, Map.of())));
     edit.ageOffset(age - catalog.age());
-    edit.noteFurthest(FurthestPositions.UNKNOWN, catalog.level());
+    edit.noteFurthest(FurthestPositions.UNKNOWN);
     return new CatalogRecord.CollectionRestored(edit.result());
   }
 }

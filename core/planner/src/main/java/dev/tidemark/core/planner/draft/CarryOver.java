@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.UnmarkedSeals;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Draft;
@@ -243,12 +242,6 @@ public final class CarryOver {
     }
   }
 
-  /** Whether a following copy can give up the collection's writes from this seal on. */
-  boolean canUnfollow(CollectionRuntime draft, Waiting.Seal from) {
-    return from.isFollowed()
-        || UnmarkedSeals.followedFrom(draft.state(), from.number()).isPresent();
-  }
-
   /**
    * Gets a draft ready to be published, and says whether it has all the changes since the fork that
    * it should, with all but the newest writes in service.
@@ -272,7 +265,7 @@ public final class CarryOver {
     }
     Conversions conversions = draft.jobs().conversions();
     Waiting.Seal oldest = conversions.oldest().orElse(null);
-    if (discards && oldest != null && conversions.failsForGood() && canUnfollow(draft, oldest)) {
+    if (discards && oldest != null && conversions.failsForGood() && oldest.isFollowed()) {
       // A following copy has no top to lift off, and its own writes wait behind that one.
       draft.replicas().record(new CatalogRecord.Unfollowed(draft.name(), oldest.number()));
       draft.replicas().wake();

@@ -55,7 +55,7 @@ public final class Drafts {
   private final List<Pending> pending = new ArrayList<>();
   private final Wakes wakes;
   private final Consumer<CollectionRuntime> drop;
-  private boolean upgraded;
+
   private long tickedAt;
 
   public Drafts(
@@ -129,7 +129,7 @@ public final class Drafts {
   /** Takes a guarded {@link Call.Steer}. */
   public void handle(Call.Guarded<?> call, Outcome<Object> outcome) {
     requireShare(Call.collectionOf(call));
-    upgradeOnce();
+
     var waiting = new Pending(call, outcome, planner.now() + PATIENCE_MS);
     pending.add(waiting);
     attempt(waiting);
@@ -149,7 +149,7 @@ public final class Drafts {
 
   /** Tries the waiting calls again. */
   public void advance() {
-    upgradeOnce();
+
     if (planner.now() - tickedAt >= Timing.TICK_MS) {
       tickedAt = planner.now();
       feed.tick();
@@ -161,19 +161,6 @@ public final class Drafts {
     }
     rollbacks.advance();
     heldWrites.advance();
-  }
-
-  private void upgradeOnce() {
-    if (!upgraded) {
-      upgraded = true;
-      new OlderDrafts(planner, runtimes, carryOver, this::copyAgain).upgrade();
-    }
-  }
-
-  private void copyAgain(CollectionRuntime draft) {
-    CollectionSpec spec = draft.state().newestSpec();
-    drop.accept(draft);
-    begin(new CatalogRecord.Drafted(spec.named(spec.name()), true, true));
   }
 
   private void begin(CatalogRecord.Drafted record) {

@@ -41,7 +41,7 @@ record PublishChecks(
           "only a draft that began empty can discard_revisions, since a copy's rows have them");
     }
     if (!call.discardChanges()) {
-      own.obstacle(collection.state(), state)
+      own.obstacle(collection.state())
           .ifPresent(
               why -> {
                 throw wouldLose(why);

@@ -179,9 +179,8 @@ final class Publishes {
               .formatted(failure));
     }
     String why = "the collection's changes cannot be carried over: " + failure;
-    // 0.4.0 did not note which of a copy's seals it followed, nor the positions before them.
-    throw Objects.requireNonNull(draft.state().draft()).mirrors()
-            && !carryOver.canUnfollow(draft, oldest)
+    // Only a write that the copy has followed can be given up.
+    throw Objects.requireNonNull(draft.state().draft()).mirrors() && !oldest.isFollowed()
         ? new TidemarkException(ErrorCode.CONFLICT, why + "; make the draft again")
         : PublishChecks.wouldLose(why);
   }

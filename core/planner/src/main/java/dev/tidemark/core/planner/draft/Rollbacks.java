@@ -3,7 +3,6 @@ package dev.tidemark.core.planner.draft;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.SavedRows;
-import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -27,31 +26,19 @@ import java.util.function.Consumer;
  * name, a <em>stage</em>, while the collection goes on as it was.
  *
  * <p>What is saved is always what the stage holds. Usually that is the checkpoint's own files, and
- * such a stage is never rewritten. In two cases the stage changes, and is published:
- *
- * <ul>
- *   <li>A checkpoint that lacks room may be mostly rows that its later segments hide. Workers
- *       rewrite it in the store, as they do any draft that lacks room.
- *   <li>What a rollback replaces stays in a checkpoint. That of {@link CollectionState#stranded}
- *       writes could never be served, so the stage takes those on top.
- * </ul>
+ * such a stage is never rewritten. But a checkpoint that lacks room may be mostly rows that its
+ * later segments hide. Workers then rewrite its stage in the store, as they do any draft that lacks
+ * room, and that is published.
  */
 final class Rollbacks {
-  /** A call. It {@code keeps} the stranded writes, if there are any that it may. */
+
   private record Rollback(
-      CollectionRuntime collection,
-      String checkpoint,
-      SavedRows rows,
-      boolean keeps,
-      Pending waiting) {}
+      CollectionRuntime collection, String checkpoint, SavedRows rows, Pending waiting) {}
 
   /** What a stage was made from, of which its name has only a part. */
-  private record Source(SavedRows rows, List<Piece> stranded, long edition) {
+  private record Source(SavedRows rows, long edition) {
     static Source of(CollectionState state, String checkpoint) {
-      return new Source(
-          Checkpoints.find(state, checkpoint).rows(),
-          state.stranded(),
-          state.newestSpec().edition());
+      return new Source(Checkpoints.find(state, checkpoint).rows(), state.newestSpec().edition());
     }
   }
 
@@ -88,17 +75,12 @@ final class Rollbacks {
       return notYet(
           waiting, "a worker has yet to build the last writes of checkpoint " + checkpoint);
     }
-    boolean keeps = !state.stranded().isEmpty() && rows.through() <= state.newestSpec().edition();
-    long through = keeps ? state.counters().seal() : rows.through();
-    if (keeps && state.spec().opaque() && !rows.spec().readsSegmentsOf(state.newestSpec())) {
-      throw wouldStrand("they were built for other shards");
-    }
-    var rollback = new Rollback(collection, checkpoint, rows, keeps, waiting);
+    long through = rows.through();
+    var rollback = new Rollback(collection, checkpoint, rows, waiting);
     String published = DraftName.publishedStage(collection.name(), checkpoint, through);
     String fixed = DraftName.stage(collection.name(), checkpoint, through);
     dropUnlessMadeFrom(Source.of(state, checkpoint), List.of(published, fixed));
-    if (keeps
-        || runtimes.find(published).filter(it -> !it.unloaded().lacksRoomForGood()).isPresent()) {
+    if (runtimes.find(published).filter(it -> !it.unloaded().lacksRoomForGood()).isPresent()) {
       return byStage(published, rollback);
     }
     try {
@@ -133,30 +115,24 @@ final class Rollbacks {
     CollectionState state = collection.state();
     String checkpoint = rollback.checkpoint;
     SavedRows rows = rollback.rows;
-    boolean keeps = rollback.keeps;
+
     if (runtimes.find(name).isEmpty()) {
       collection.writes().admitEdition(rows, null);
       ReplicaSet replicas = collection.replicas();
       boolean served = replicas.isCoveredBy(replicas.inSync());
-      if (served && !keeps && rows.storedBeyond(state.current()).isEmpty()) {
+      if (served && rows.storedBeyond(state.current()).isEmpty()) {
         return save(collection, checkpoint, rows);
       }
-      begin(new CatalogRecord.Staged(name, checkpoint, !served || keeps, keeps));
+      begin(new CatalogRecord.Staged(name, checkpoint, !served, false));
     }
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
     requireIntact(stage, rows);
     Drafts.requireRoom(collection, stage);
-    if (keeps
-        && state.stranded().stream().anyMatch(it -> stage.losses().isGone(it.content().rows()))) {
-      throw wouldStrand("the store has lost a file of theirs");
-    }
+
     Drafts.requireNoBadFile(
         stage, "checkpoint " + checkpoint, "mend the engine, or choose another checkpoint");
-    Conversions conversions = stage.jobs().conversions();
-    if (conversions.failsForGood()) {
-      throw wouldStrand(conversions.failure().orElseThrow());
-    }
+
     if (Drafts.isServed(stage)) {
       OptionalLong change =
           DraftName.isFixedStage(name)
@@ -165,7 +141,7 @@ final class Rollbacks {
       drop.accept(stage);
       return change;
     }
-    if (!DraftName.isFixedStage(name) && !keeps && planner.now() >= rollback.waiting.deadline) {
+    if (!DraftName.isFixedStage(name) && planner.now() >= rollback.waiting.deadline) {
       // It was begun for lack of room, which is the truer answer for as long as that lasts.
       collection.writes().admitEdition(SavedRows.of(stage.state()), stage.replicas());
     }
@@ -234,13 +210,6 @@ final class Rollbacks {
             state.counters().change(),
             checkpoint,
             new CatalogRecord.Published(collection.name(), stage.name(), false)));
-  }
-
-  private static TidemarkException wouldStrand(String why) {
-    return new TidemarkException(
-        ErrorCode.CONFLICT,
-        "the writes behind the last publish or rollback would be lost, since %s; choose a checkpoint that suits them, or publish a draft with discard_changes if that loss is meant"
-            .formatted(why));
   }
 
   /** The cluster can build an index again, unless it is an engine's own. */

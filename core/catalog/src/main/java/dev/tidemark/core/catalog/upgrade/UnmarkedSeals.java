@@ -1,4 +1,4 @@
-package dev.tidemark.core.catalog;
+package dev.tidemark.core.catalog.upgrade;
 
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.CollectionState;
@@ -23,14 +23,14 @@ import java.util.function.Predicate;
  * doubt. Without them, a following copy that a write had blocked could not be published, and its
  * own writes were out of reach ({@code OlderDraftsTest}).
  */
-public final class UnmarkedSeals {
+final class UnmarkedSeals {
   private UnmarkedSeals() {}
 
   /**
    * The collection's seals in a following copy from the blocked one on, with their marks. It gives
    * nothing if some seal may have writes of both, or the positions before them are not known.
    */
-  public static Optional<List<Waiting.Seal>> followedFrom(CollectionState copy, long blocked) {
+  static Optional<List<Waiting.Seal>> followedFrom(CollectionState copy, long blocked) {
     Draft draft = Objects.requireNonNull(copy.draft());
     ChangesSinceFork sinceFork = draft.sinceFork();
     if (!draft.mirrors() || sinceFork == null || blocked <= draft.filled()) {
