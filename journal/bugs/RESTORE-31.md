@@ -12,4 +12,4 @@
 
 **Why it is open.** A shard there takes about 700 KB, which is more than the nodes have to spare, so we believe that the other four fit only if other collections move. A refused restore would have to count as demand for a collection that the catalog does not have, and the command would have to wait for those moves. That was too large a change just before the release.
 
-**Test.** `CollectionRestoreTest.fullNodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread` is expected to fail. It is marked as a race, so it is also allowed to pass if a change to the simulator's draws makes it fit. The class's other test of full nodes passed with all ten seeds. It was not run on real processes.
+**Test.** `CollectionRestoreTest.nodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread` is expected to fail, and may not pass. Its dropped collection is one shard of over half a node, and it first checks that every node has since taken too much for that. So no draw makes it fit, and only moves can. It asks for two minutes, to give a fix time for them. The first test of this bug lacked only some kilobytes, and was allowed to pass. The class's test of full nodes passed with all ten seeds. It was not run on real processes.

@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.collection.CollectionState;
@@ -265,16 +266,42 @@ class CollectionRestoreTest extends Script {
     return backUp(SHOP);
   }
 
-  /** Whether it fits depends on how the segments are cut, and so on the simulator's draws. */
+  /**
+   * Its one shard needs over half a node. Once the other collection has spread, no node has that
+   * much free, whatever the simulator draws.
+   */
   @Test
-  @KnownBug(id = "RESTORE-31", fails = "there is no room", race = true)
-  void fullNodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread() {
-    Backup backup = fillNodesAndBackUp(1);
+  @KnownBug(id = "RESTORE-31", fails = "there is no room")
+  void nodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread() {
+    cluster(3, 100 * MB);
+    collection(SHOP, 1, 1, 0);
+    fill(SHOP, 60);
+    collection("other", 48, 1, 0);
+    fill("other", 150);
+    Backup backup = backUp(SHOP);
     sim.call(new Call.Drop(SHOP));
-    run(20 * SECOND);
+    run(60 * SECOND);
     settle();
+    assertThat(sim.call(new Call.ListNodes()).nodes())
+        .allMatch(node -> node.memory().residentBytes() > 40 * MB);
 
+    // A refusal should start the moves that cure it.
+    for (int tries = 0; tries < 24 && !fits(backup); tries++) {
+      run(5 * SECOND);
+    }
     finish(copy(backup, SHOP));
+  }
+
+  private void fill(String name, int megabytes) {
+    for (int from = 0; from < 10 * megabytes; from += 20) {
+      saved(write(name, IntStream.range(from, from + 20), MB / 10));
+      run(SECOND);
+    }
+    settle();
+  }
+
+  private boolean fits(Backup backup) {
+    return catchThrowable(() -> take(new RestoreStep.Check(SHOP, backup.saved))) == null;
   }
 
   @ParameterizedTest
