@@ -69,7 +69,7 @@ public final class UnarchivedLog {
 
   private boolean hasHadCollections;
 
-  /** The position after the last entry that dropped a collection or a draft. */
+  /** The position after the last entry that dropped a collection, its checkpoint or a draft. */
   private long lastDrop;
 
   public UnarchivedLog(long maxBytes, LongSupplier unixTimeMs) {
@@ -89,7 +89,8 @@ public final class UnarchivedLog {
               || record instanceof CatalogRecord.EpochDated);
       skips |= record instanceof CatalogRecord.NumbersSkipped;
       raisesLevel |= record instanceof CatalogRecord.LevelRaised;
-      if (record instanceof CatalogRecord.Dropped) {
+      if (record instanceof CatalogRecord.Dropped
+          || record instanceof CatalogRecord.DroppedDiscarded) {
         lastDrop = catalog.position();
       }
     }
