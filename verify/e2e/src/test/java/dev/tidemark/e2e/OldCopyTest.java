@@ -63,7 +63,7 @@ class OldCopyTest {
 
   @BeforeEach
   void start() throws IOException {
-    Files.createDirectory(dir.resolve("store"));
+    Files.createDirectories(dir.resolve("store/stores"));
     startCoordinator("c1");
     startWorker();
     startNode();
