@@ -18,8 +18,7 @@ final class PeerOptions {
       names = "--store",
       required = true,
       paramLabel = "LOCATION",
-      description =
-          "A directory or s3://bucket/prefix, the same for the whole cluster. A new cluster needs the folder stores/ in a directory.")
+      description = "A directory or s3://bucket/prefix, the same for the whole cluster.")
   String store;
 
   @Option(

@@ -150,19 +150,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Whoever starts a new cell here has chosen its store, so it needs no step of their own. */
-  private void prepareStore(String cell) {
-    if (!layout.cells().contains(cell) && !store(cell).contains("://")) {
-      try {
-        Files.createDirectories(Path.of(store(cell), "stores"));
-      } catch (IOException e) {
-        throw new LocalClusterException("cannot make the store " + store(cell) + ": " + e, e);
-      }
-    }
-  }
-
   private synchronized List<LocalProcess> enlistCell(String cell) {
-    prepareStore(cell);
     var members = new ArrayList<LocalMember>();
     for (Role role : Role.values()) {
       for (int number = 1; number <= options.count(role); number++) {

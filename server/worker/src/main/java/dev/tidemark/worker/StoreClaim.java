@@ -108,8 +108,6 @@ final class StoreClaim implements AutoCloseable {
       Call.Store known = catalog.call(new Call.WhichStore(0));
       if (known.mark() == 0 && known.used()) {
         requireOldStore();
-      } else if (known.mark() == 0) {
-        store.requirePrepared();
       }
       mark.complete(known.mark() != 0 ? known.mark() : markStore());
     }
@@ -163,9 +161,7 @@ final class StoreClaim implements AutoCloseable {
           .flatMap(List::stream)
           .forEach(object -> files.add(object.file()));
     }
-    if (files.isEmpty()) {
-      store.requirePrepared();
-    } else if (!store.hasAnyOf(files)) {
+    if (!files.isEmpty() && !store.hasAnyOf(files)) {
       throw new IOException(
           "it has none of the cluster's files. Mount its volume, or correct --store");
     }

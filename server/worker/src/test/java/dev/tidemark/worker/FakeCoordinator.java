@@ -77,7 +77,6 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
                     deliveries.add(delivery);
                     return CompletableFuture.completedFuture(new byte[0]);
                   }));
-  volatile boolean hasHadCollections = true;
   final AtomicLong mark = new AtomicLong();
   private final AtomicLong stamp = new AtomicLong();
 
@@ -166,8 +165,7 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
           case Call.ListCollections _ -> new Call.Summaries(summaries);
           case Call.InUse _ -> new Call.ObjectLists(inUse);
           case Call.WhichStore(long proposed) ->
-              new Call.Store(
-                  mark.updateAndGet(old -> old == 0 ? proposed : old), hasHadCollections);
+              new Call.Store(mark.updateAndGet(old -> old == 0 ? proposed : old), true);
           case Call.Restamp(long expected, long proposed) ->
               new Call.Stamp(
                   stamp.updateAndGet(old -> old == expected ? proposed : old),

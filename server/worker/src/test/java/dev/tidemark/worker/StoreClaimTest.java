@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which place a worker takes for its cluster's store. */
@@ -84,25 +83,6 @@ class StoreClaimTest extends WorkerFixture {
     Files.createFile(Files.createDirectories(root.resolve("clusters")).resolve("7"));
     restart("");
     awaitWarning("none of the cluster's files");
-    assertUploadsAreRefused();
-    assertThat(coordinator.mark).hasValue(0);
-    mount();
-    assertUploadsGoOn();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, false", "false, false", "true, true"})
-  void aClusterWithoutFilesMarksNoBareMountPoint(
-      boolean isTheStoreItself, boolean isOfAnEarlierRelease) throws Exception {
-    store.removeMark(new StoreId(FakeCoordinator.GROUP, coordinator.mark.getAndSet(0)));
-    coordinator.hasHadCollections = isOfAnEarlierRelease;
-    Files.move(root, volume);
-    Files.createDirectories(volume.resolve("stores"));
-    if (isTheStoreItself) {
-      Files.createDirectory(root);
-    }
-    restart("");
-    awaitWarning("mkdir " + root.resolve("stores"));
     assertUploadsAreRefused();
     assertThat(coordinator.mark).hasValue(0);
     mount();

@@ -21,7 +21,6 @@ import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import dev.tidemark.wire.WorkerProtocol;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +55,6 @@ abstract class WorkerFixture {
   void start() throws Exception {
     node.joinCluster(FakeCoordinator.GROUP);
     store = ObjectStore.open(storeLocation());
-    Files.createDirectories(dir.resolve("store/stores"));
     restart("");
   }
 

@@ -63,7 +63,7 @@ class OldCopyTest {
 
   @BeforeEach
   void start() throws IOException {
-    Files.createDirectories(dir.resolve("store/stores"));
+    Files.createDirectory(dir.resolve("store"));
     startCoordinator("c1");
     startWorker();
     startNode();

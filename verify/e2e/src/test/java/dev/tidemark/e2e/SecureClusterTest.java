@@ -44,7 +44,6 @@ class SecureClusterTest {
         Cli.OFFLINE.ok("token", "issue", TOKENS, "site", "--role=search", "--collections=shop");
     writeToken = Cli.OFFLINE.ok("token", "issue", TOKENS, "feed", "--role=write");
     String coordinator = "127.0.0.1:" + freePort();
-    Files.createDirectories(DIR.resolve("store/stores"));
     String store = "--store=" + DIR.resolve("store");
     String joins = "--coordinators=" + coordinator;
     start("coordinator", "c1", freePort(), "--members=c1=" + coordinator);

@@ -47,7 +47,6 @@ public final class ObjectStore implements Closeable {
   private final StreamMeter meter = new StreamMeter();
   private final ConditionedBackend conditioned;
   private final Backend plain;
-  private final @Nullable Path directory;
   private final HedgedBackend unconfined;
   private final ConfinedBackend backend;
   private volatile Check inUse = () -> {};
@@ -65,12 +64,11 @@ public final class ObjectStore implements Closeable {
    */
   public record Page(List<String> files, List<String> whole, @Nullable String next) {}
 
-  private ObjectStore(Backend backend, @Nullable Path directory, StoreObserver observer) {
-    this.directory = directory;
+  private ObjectStore(Backend backend, StoreObserver observer) {
     this.conditioned = new ConditionedBackend(backend);
     this.plain = backend;
     this.unconfined = new HedgedBackend(new ObservedBackend(conditioned, observer));
-    boolean mountable = directory != null;
+    boolean mountable = backend instanceof DirectoryBackend;
     this.backend = new ConfinedBackend(unconfined, mountable ? backend : unconfined, mountable);
   }
 
@@ -86,11 +84,11 @@ public final class ObjectStore implements Closeable {
 
   /** As {@link #open(String)}, with every request timed. */
   public static ObjectStore open(String location, StoreObserver observer) throws IOException {
-    if (isBucket(location)) {
-      return new ObjectStore(new S3Backend(S3Location.parse(location)), null, observer);
-    }
-    Path directory = Path.of(location).toAbsolutePath();
-    return new ObjectStore(new DirectoryBackend(directory), directory, observer);
+    return new ObjectStore(
+        isBucket(location)
+            ? new S3Backend(S3Location.parse(location))
+            : new DirectoryBackend(Path.of(location)),
+        observer);
   }
 
   /** As {@link #open(String)}, but a directory that is not there is taken for a typing mistake. */
@@ -130,18 +128,6 @@ public final class ObjectStore implements Closeable {
 
   public boolean hasMark(StoreId id) throws IOException {
     return backend.hasMark(id);
-  }
-
-  /**
-   * Throws unless a new cluster may take this place. A bare mount point looks like any empty
-   * directory, so one counts only once somebody has made the folder for its marks.
-   */
-  public void requirePrepared() throws IOException {
-    if (directory != null && !Files.isDirectory(directory.resolve(StoreId.FOLDER))) {
-      throw new IOException(
-          "%s has not been made a store. Mount its volume, if it has one. If it is the right place, run: mkdir %s"
-              .formatted(directory, directory.resolve(StoreId.FOLDER)));
-    }
   }
 
   public void mark(StoreId id) throws IOException {
