@@ -27,7 +27,7 @@ The coordinators' notes in `groups/` are read before there is a catalog to ask. 
 
 A copy of the store has the mark too, and is told apart by a stamp ([STORE-15](bugs/STORE-15.md)).
 
-A brand-new cluster whose volume is not mounted marks the mount point. After the mount it refuses the volume, and its files are under it.
+A brand-new cluster whose volume is not mounted marks the mount point, [unless the system declares that volume](bugs/STORE-14.md). After the mount it refuses the volume, and its files are under it.
 
 ## Backups
 

@@ -8,6 +8,7 @@ import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ final class StoreClaim implements AutoCloseable {
   private final Wire wire;
   private final CatalogClient catalog;
   private final CoordinatorLink link;
+  private final Mounts mounts;
   private final StoreStamp stamp;
   private final long proposed = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final CompletableFuture<Long> mark = new CompletableFuture<>();
@@ -60,7 +62,9 @@ final class StoreClaim implements AutoCloseable {
   private long listingDueMs;
 
   /** Confines the store at once, and claims it in the background. */
-  StoreClaim(ObjectStore store, Wire wire, CatalogClient catalog, CoordinatorLink link) {
+  StoreClaim(
+      ObjectStore store, Wire wire, CatalogClient catalog, CoordinatorLink link, Mounts mounts) {
+    this.mounts = mounts;
     this.link = link;
     this.store = store;
     this.wire = wire;
@@ -167,7 +171,19 @@ final class StoreClaim implements AutoCloseable {
     }
   }
 
+  /** A new cluster has no mark to miss, and its files would vanish under the mount. */
+  private void requireMounted() throws IOException {
+    Optional<Path> directory = store.directory();
+    Optional<Path> bare = directory.isEmpty() ? directory : mounts.missingAbove(directory.get());
+    if (bare.isPresent()) {
+      throw new IOException(
+          "%s declares a volume at %s, which is not mounted. Mount it and restart the workers and nodes, or correct --store"
+              .formatted(mounts.declared(), bare.get()));
+    }
+  }
+
   private long markStore() throws IOException {
+    requireMounted();
     var own = new StoreId(wire.cluster(), proposed);
     store.mark(own);
     long first = catalog.call(new Call.WhichStore(proposed)).mark();

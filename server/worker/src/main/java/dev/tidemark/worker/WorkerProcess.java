@@ -40,16 +40,20 @@ public final class WorkerProcess implements AutoCloseable {
 
   /** Returns once it listens. It finds the leading coordinator in the background. */
   public static WorkerProcess start(WorkerConfig config) throws IOException {
+    return start(config, Mounts.OF_SYSTEM);
+  }
+
+  static WorkerProcess start(WorkerConfig config, Mounts mounts) throws IOException {
     var parts = new Closer();
     try {
-      return new WorkerProcess(config, parts);
+      return new WorkerProcess(config, mounts, parts);
     } catch (IOException | RuntimeException e) {
       parts.close();
       throw e;
     }
   }
 
-  private WorkerProcess(WorkerConfig config, Closer parts) throws IOException {
+  private WorkerProcess(WorkerConfig config, Mounts mounts, Closer parts) throws IOException {
     this.parts = parts;
     long heap = Runtime.getRuntime().maxMemory();
     parts.own(new DirectoryLock(config.dir()));
@@ -92,7 +96,7 @@ public final class WorkerProcess implements AutoCloseable {
         parts.own(
             new ChangeBuilder(store, names, cache, Job.Carry.KEPT_MS, recent, catalog::forUpload));
 
-    claim = parts.own(new StoreClaim(store, wire, catalog, link));
+    claim = parts.own(new StoreClaim(store, wire, catalog, link, mounts));
     var scrub = new Scrub(catalog, store, wire);
     var sweep = new Sweep(catalog, store, claim, names, scrub);
     wire.health()

@@ -89,6 +89,22 @@ class StoreClaimTest extends WorkerFixture {
     assertUploadsGoOn();
   }
 
+  @Test
+  void aNewClusterMarksNoMountPointWhoseVolumeIsDeclaredAndMissing() throws Exception {
+    store.removeMark(new StoreId(FakeCoordinator.GROUP, coordinator.mark.getAndSet(0)));
+    String line = "/dev/store " + root.toRealPath() + " ext4 defaults 0 2";
+    Files.writeString(dir.resolve("fstab"), line);
+    Files.writeString(dir.resolve("mounts"), "");
+    restartUnmounted();
+    awaitWarning(root.toRealPath() + ", which is not mounted");
+    assertUploadsAreRefused();
+    assertThat(coordinator.mark).hasValue(0);
+
+    mount();
+    Files.writeString(dir.resolve("mounts"), line);
+    assertUploadsGoOn();
+  }
+
   private void copyToVolume() throws Exception {
     await().until(() -> Files.exists(root.resolve("clusters/7"))); // The worker's last upload.
     try (Stream<Path> paths = Files.walk(root)) {

@@ -74,7 +74,8 @@ abstract class WorkerFixture {
                 storeConditions,
                 dir,
                 1,
-                WireOptions.DEFAULT));
+                WireOptions.DEFAULT),
+            new Mounts(dir.resolve("fstab"), dir.resolve("mounts")));
     while (!next(coordinator.beats).address().equals(worker.address())) {
       // A heartbeat of the worker before.
     }

@@ -104,8 +104,8 @@ public final class Eviction implements Witness {
 
   private TidemarkException noMark(long group) {
     String why =
-        "the store of a query node or worker has no mark of this cluster. Mount its volume, or correct --store. If it is the right one and has lost its mark, create %s, empty"
-            .formatted(new StoreId(group, 0).key());
+        "the store of a query node or worker has no mark of this cluster. Mount its volume, or correct --store. %s. If it is the right one and has lost its mark, create %s, empty"
+            .formatted(StoreId.LATE_MOUNT, new StoreId(group, 0).key());
     if (!looked && misplaced == null) {
       LOG.warn("This coordinator cannot look for its notes: {}", why);
     }

@@ -51,8 +51,8 @@ final class ConfinedBackend implements Backend {
     proven = marked;
     if (!marked) {
       throw new IOException(
-          "this is not the cluster's store, which has the file %s. Mount its volume, or correct --store. If the store is the right one and has lost that file, create it again, empty"
-              .formatted(id.key()));
+          "this is not the cluster's store, which has the file %s. Mount its volume, or correct --store. %sIf the store is the right one and has lost that file, create it again, empty"
+              .formatted(id.key(), mountable ? StoreId.LATE_MOUNT + ". " : ""));
     }
     wasProven = true;
   }

@@ -47,6 +47,7 @@ public final class ObjectStore implements Closeable {
   private final StreamMeter meter = new StreamMeter();
   private final ConditionedBackend conditioned;
   private final Backend plain;
+  private final @Nullable Path directory;
   private final HedgedBackend unconfined;
   private final ConfinedBackend backend;
   private volatile Check inUse = () -> {};
@@ -64,11 +65,12 @@ public final class ObjectStore implements Closeable {
    */
   public record Page(List<String> files, List<String> whole, @Nullable String next) {}
 
-  private ObjectStore(Backend backend, StoreObserver observer) {
+  private ObjectStore(Backend backend, @Nullable Path directory, StoreObserver observer) {
+    this.directory = directory;
     this.conditioned = new ConditionedBackend(backend);
     this.plain = backend;
     this.unconfined = new HedgedBackend(new ObservedBackend(conditioned, observer));
-    boolean mountable = backend instanceof DirectoryBackend;
+    boolean mountable = directory != null;
     this.backend = new ConfinedBackend(unconfined, mountable ? backend : unconfined, mountable);
   }
 
@@ -84,11 +86,11 @@ public final class ObjectStore implements Closeable {
 
   /** As {@link #open(String)}, with every request timed. */
   public static ObjectStore open(String location, StoreObserver observer) throws IOException {
-    return new ObjectStore(
-        isBucket(location)
-            ? new S3Backend(S3Location.parse(location))
-            : new DirectoryBackend(Path.of(location)),
-        observer);
+    if (isBucket(location)) {
+      return new ObjectStore(new S3Backend(S3Location.parse(location)), null, observer);
+    }
+    Path directory = Path.of(location);
+    return new ObjectStore(new DirectoryBackend(directory), directory, observer);
   }
 
   /** As {@link #open(String)}, but a directory that is not there is taken for a typing mistake. */
@@ -128,6 +130,11 @@ public final class ObjectStore implements Closeable {
 
   public boolean hasMark(StoreId id) throws IOException {
     return backend.hasMark(id);
+  }
+
+  /** Where it is, unless it is a bucket. */
+  public Optional<Path> directory() {
+    return Optional.ofNullable(directory);
   }
 
   public void mark(StoreId id) throws IOException {

@@ -12,6 +12,11 @@ import java.util.regex.Pattern;
  */
 public record StoreId(long cluster, long mark) {
   static final String FOLDER = "stores/";
+
+  /** One reason why a directory lacks the mark, and its cure. */
+  public static final String LATE_MOUNT =
+      "If the volume was mounted only after the cluster's first start, the files lie under the mount: stop the cluster, unmount the volume, and move them onto it";
+
   private static final Pattern KEY =
       Pattern.compile(FOLDER + "([0-9a-f]{1,16})\\.([0-9a-f]{1,16})");
 
