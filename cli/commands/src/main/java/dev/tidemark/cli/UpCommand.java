@@ -30,7 +30,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       defaultValue = ConnectionOptions.DEFAULT_PORT,
-      description = "The first query node's HTTP port, or 0 for any. Default: ${DEFAULT-VALUE}.")
+      description = "The first query node's HTTP port, or 0 for any. New processes take the free ones just above it. Default: ${DEFAULT-VALUE}, and any for the others.")
   int port;
 
   @Option(
@@ -90,6 +90,7 @@ final class UpCommand implements Callable<Integer> {
               "--store"));
     } else {
       options.port(port).cells(cells).nodes(nodes).memory(memory);
+      options.portsFollow(spec.commandLine().getParseResult().hasMatchedOption("--port"));
       options.workers(workers).coordinators(coordinators);
     }
     if (store != null) {

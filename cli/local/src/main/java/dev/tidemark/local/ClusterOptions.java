@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterOptions {
   final Path dir;
   int port;
+  boolean portsFollow;
   int cells = 1;
   int coordinators = 3;
   int workers = 1;
@@ -39,6 +40,12 @@ public final class ClusterOptions {
   public ClusterOptions port(int port) {
     require(port >= 0 && port <= 65_535, "the port must be from 0 to 65535");
     this.port = port;
+    return this;
+  }
+
+  /** Whether new processes take the free ports just above {@link #port}, and not any free ones. */
+  public ClusterOptions portsFollow(boolean follow) {
+    portsFollow = follow;
     return this;
   }
 

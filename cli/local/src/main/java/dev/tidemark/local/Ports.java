@@ -47,6 +47,14 @@ public final class Ports {
     }
   }
 
+  /** The lowest free port above {@code port} that is not in {@code taken}. */
+  static int firstAbove(int port, Set<Integer> taken) {
+    return IntStream.rangeClosed(port + 1, 65_535)
+        .filter(each -> !taken.contains(each) && isFree(each))
+        .findFirst()
+        .orElseThrow(() -> new LocalClusterException("no port above " + port + " is free"));
+  }
+
   /**
    * Whether a cluster may have a port of its last run again. One that merely looks free may just
    * have been chosen by another JVM, whose processes have yet to bind it.

@@ -23,11 +23,13 @@ final class SavedMembers {
   private final Set<Integer> taken = new HashSet<>();
   private final Map<String, Integer> wirePorts;
   private final int firstNodePort;
+  private final boolean portsFollow;
 
   SavedMembers(ClusterOptions options) {
     file = options.dir.resolve(FILE);
     wirePorts = options.wirePorts;
     firstNodePort = options.port;
+    portsFollow = options.portsFollow && firstNodePort != 0;
     taken.add(firstNodePort);
     for (LocalMember member : membersIn(options.dir)) {
       members.put(member.id(), member);
@@ -98,6 +100,12 @@ final class SavedMembers {
   }
 
   private int keepOrMove(int port) {
-    return port != 0 && port != firstNodePort && Ports.reclaim(port) ? port : Ports.next(taken);
+    return port != 0 && port != firstNodePort && Ports.reclaim(port) ? port : newPort();
+  }
+
+  private int newPort() {
+    int port = portsFollow ? Ports.firstAbove(firstNodePort, taken) : Ports.next(taken);
+    taken.add(port);
+    return port;
   }
 }
