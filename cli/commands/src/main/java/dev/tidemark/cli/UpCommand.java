@@ -30,7 +30,8 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       defaultValue = ConnectionOptions.DEFAULT_PORT,
-      description = "The first query node's HTTP port, or 0 for any. New processes take the free ones just above it. Default: ${DEFAULT-VALUE}, and any for the others.")
+      description =
+          "The first query node's HTTP port, or 0 for any. New processes take the free ones just above it. Default: ${DEFAULT-VALUE}, and any for the others.")
   int port;
 
   @Option(

@@ -107,8 +107,8 @@ final class Dates {
   /** A spreadsheet counts days from here. */
   private static final LocalDateTime SERIAL_ZERO = LocalDate.of(1899, 12, 30).atStartOfDay();
 
-  /** Such a count, from 1982 to 2064, with the time of day as a fraction. */
-  private static final Pattern SERIAL = Pattern.compile("[345]\\d{4}([.,]\\d+)?");
+  /** Such a count, from 1927 to 2064, with the time of day as a fraction. */
+  private static final Pattern SERIAL = Pattern.compile("[1-5]\\d{4}([.,]\\d+)?");
 
   private Dates() {}
 

@@ -351,7 +351,7 @@ final class Evidence {
       return FieldType.KEYWORD;
     } else if (values == 0) {
       return prose ? FieldType.TEXT : Meaning.PRICE.fits(name) ? FieldType.DOUBLE : null;
-    } else if (serials > 0 && serials + dates == values) {
+    } else if (serials > 0 && (serials + dates) * 2 > values && numbers + dates == values) {
       throw new ImportException(
           "%1$s has numbers that could be a spreadsheet's dates: pass --field %1$s:date or --field %1$s:double"
               .formatted(name));
@@ -379,8 +379,9 @@ final class Evidence {
     return FieldType.KEYWORD;
   }
 
+  /** No keyword takes a JSON fraction, so beside one a mark such as n/a is what to report. */
   private boolean isNumeric() {
-    return (numbers + codes) * 2 > values;
+    return (numbers + codes) * 2 > values || (jsonNumbers > 0 && fractions > 0 && stray == null);
   }
 
   /** Whole numbers today may have fractions tomorrow, and a double holds both. */

@@ -29,12 +29,13 @@ enum Meaning {
   PROSE(
       "^((product|item)_?)?(title|name)$|^text$"
           + "|^(商品|产品|產品|製品|宝贝)?(名|名称|名稱|标题|標題)$|^(品名|名前|タイトル|상품명|제품명|ชื่อ|ชื่อสินค้า)$"),
-  PRICE("(^|_)(price|prices|cost|msrp|preis|prix|precio)$"),
+  PRICE("(^|_)(price|prices|cost|msrp|preis|prix|precio)$|(価格|単価|价格|價格|가격)$|^ราคา"),
   /** Always a whole number. */
   COUNT("(^|_)(id|stock|quantity|qty|count|year|position|rank|published|status)$|^(is|has)_"),
   /** A number in which a word is a mistake. */
   AMOUNT(
-      "(^|_)(price|prices|cost|amount|weight|rating|stock|quantity|qty|count|preis|prix|precio)(_|$)"),
+      "(^|_)(price|prices|cost|amount|weight|rating|stock|quantity|qty|count|preis|prix|precio)(_|$)"
+          + "|(価格|単価|价格|價格|가격)(_|$)|^ราคา"),
   VECTOR("(^|_)(vec|vector|emb|embedding|embeddings)(_|$)");
 
   /** Where a word starts in salePrice. It may also be inside one, as in barCode. */

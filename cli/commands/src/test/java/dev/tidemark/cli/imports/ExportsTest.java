@@ -118,6 +118,17 @@ class ExportsTest extends FilesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id':1,'price':'n/a'}\n{'id':2,'price':9.25}",
+        "{'id':1,'x':'n/a'}\n{'id':2,'x':9.25}\n{'id':3,'x':'n/a'}",
+        "id,販売価格\n1,1980\n2,2480\n3,n/a\n4,inf\n5,300\n"
+      })
+  void aWordAmongPricesOrJsonFractionsIsNamed(String file) {
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("--null \"n/a\"");
+  }
+
   @Test
   void aShortFileKeepsLabelsFilterableAndNamesSearchable() throws IOException {
     try (RowSource source =

@@ -90,15 +90,18 @@ class GuessesTest extends FilesTest {
 
   @Test
   void numbersBecomeDatesOnlyInAFieldOfDates() throws IOException {
-    String file = "id,stock_on_hand\na,45500\n";
+    String file = "id,stock_on_hand\na,45500.5\nb,23893\n";
 
     assertThatThrownBy(() -> read(file))
         .hasMessageContainingAll("--field stock_on_hand:date", "--field stock_on_hand:double");
     try (RowSource source = open(file)) {
       var fields = source.inferFields(List.of(Field.of("stock_on_hand", FieldType.DATE)));
       assertThat(rowsOf(source, define(fields)))
-          .containsExactly("a {'stock_on_hand':'2024-07-27'}");
+          .containsExactly(
+              "a {'stock_on_hand':'2024-07-27T12:00'}", "b {'stock_on_hand':'1965-05-31'}");
     }
+    assertThatThrownBy(() -> read(file + "c,1\n")).hasMessageContaining("stock_on_hand:date");
+    assertThat(read(file + "c,1\nd,2\n")).hasSize(4);
   }
 
   @ParameterizedTest
