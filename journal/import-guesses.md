@@ -2,7 +2,7 @@
 
 ## The problem
 
-Twenty bugs of the importer had one form: the input had two readings, and it took the likelier. Each fix moved the line between them, and the next tester found a file on the other side. [Totals](bugs/IMPORT-14.md) had four such rounds. A ruling on the known losses then ran five more files that exited 0 with a wrong value or without some rows.
+Many bugs of the importer had one form: the input had two readings, and it took the likelier. Each fix moved the line between them, and the next tester found a file on the other side. [Totals](bugs/IMPORT-14.md) had four such rounds. A ruling on the known losses then ran four more files that exited 0 with a wrong value or without some rows.
 
 ## The rule
 
@@ -12,12 +12,13 @@ Two things are no guess. One is proof from the file: `12,50` shows the decimal m
 
 | place | before | now |
 | --- | --- | --- |
-| totals | Left out if named by `--total`, or without an id | Never left out. `--total` and the checks for notes beside a total are deleted, which halves `TotalLines`. The checks that stop are frozen. |
+| totals | Left out if named by `--total`, or without an id | Never left out. `--total` and the checks for notes beside a total are deleted, which takes `TotalLines` from 408 lines to 289. The checks that stop are frozen. |
 | `1.299` without proof | A point, unless the table had semicolons | A point only in a table with commas whose numbers do not disagree |
 | a year of two digits | 1970 to 2069 | 1970 to 2029. The rest need `--first-year`. |
 | `45500` under a name like a date's | A date | `--field` |
 | an object's keys | Ids, unless they were known names of columns | `--rows`. The list of names is deleted. |
 | a second kind of object with ids | Left out with a remark, if the first had a usual name | `--rows` |
+| a JSON object with an id around `products` | One row | `--rows` or `--flatten` |
 | a line above the header | Dropped, unless it was full and `--id` was not given | `--header-line`, if it has an id and another cell |
 | `tags` | Each cell was cut at its own first kind of separator. | `--split`, if the column shows two kinds |
 | a pipe under `--replace` | Whole, if it had 90% of the rows | Only a format that shows a cut, or `--assume-complete` |

@@ -46,6 +46,9 @@ final class JsonRows implements RowReader {
     this.wrapper = wrapper;
     lookAtFirstObject(text, first -> lookInto(first, List.of(), false, wrapper));
     boolean isRow = wrapper.hasId(List.of()) && options.rows == null;
+    if (isRow) {
+      wrapper.requireNoProductsInRow();
+    }
     keyed = isRow ? null : KeyedObject.in(text, options, wrapper);
     wrapped = isRow || keyed != null ? null : wrapper.rows();
     if (keyed != null) {

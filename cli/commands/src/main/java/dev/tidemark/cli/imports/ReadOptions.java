@@ -5,14 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.model.Field;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** How to read a file of rows. */
 public final class ReadOptions {
@@ -20,6 +22,16 @@ public final class ReadOptions {
     CSV,
     JSON,
     XML
+  }
+
+  static final class WholeYear implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      if (!text.matches("[12]\\d{3}")) {
+        throw new TypeConversionException("give a year of four digits, such as 1930");
+      }
+      return Integer.valueOf(text);
+    }
   }
 
   static final String DEFAULT_ID = "id";
@@ -102,14 +114,8 @@ public final class ReadOptions {
   @Option(
       names = "--first-year",
       paramLabel = "YEAR",
+      converter = WholeYear.class,
       description = "A year of two digits is in the hundred years from this one, such as 1930.")
-  void firstYear(int year) {
-    if (year < 1000 || year > 9900) {
-      throw new ImportException("--first-year takes a year of four digits, such as 1930");
-    }
-    firstYear = year;
-  }
-
   @Nullable Integer firstYear;
 
   @Option(
@@ -143,7 +149,7 @@ public final class ReadOptions {
   /** The fields whose values the rows may erase without having a column for them. */
   ClearedFields cleared = new ClearedFields(List.of());
 
-  private final Map<String, Boolean> flattens = new HashMap<>();
+  private final Map<String, Boolean> flattens = new ConcurrentHashMap<>();
 
   public void clear(List<String> names) {
     cleared = new ClearedFields(names);

@@ -113,11 +113,27 @@ final class Wrapper {
         .orElse(names.isEmpty() ? null : names.getFirst());
   }
 
+  /** An export may have an id of its own, and would then be saved as a single row. */
+  void requireNoProductsInRow() {
+    for (List<String> path : withIds()) {
+      String name = String.join(".", path);
+      if (isUsual(path.getLast()) && namesProducts(path) && !options.flattens(name)) {
+        throw new ImportException(
+            "both the first object and its %1$s have ids, so either could be the rows: pass --rows %1$s if those are, or --flatten %1$s"
+                .formatted(Checks.quote(name)));
+      }
+    }
+  }
+
+  private static boolean namesProducts(List<String> path) {
+    return Columns.key(path.getLast()).startsWith("product");
+  }
+
   /** Products inside categories may be the rows, and items inside a product are not. */
   private static boolean holds(List<String> outer, List<String> inner) {
     return outer.size() < inner.size()
         && inner.subList(0, outer.size()).equals(outer)
-        && (isUsual(outer.getLast()) || !Columns.key(inner.getLast()).startsWith("product"));
+        && (isUsual(outer.getLast()) || !namesProducts(inner));
   }
 
   private static List<List<String>> preferring(

@@ -89,6 +89,18 @@ class GuessesTest extends FilesTest {
   }
 
   @Test
+  void aFirstYearHasFourDigits() {
+    assertThatThrownBy(() -> read("id\na\n", "--first-year=30"))
+        .hasMessageEndingWith("give a year of four digits, such as 1930");
+  }
+
+  @Test
+  void anObjectThatListsProductsIsARowOnTheUsersWord() throws IOException {
+    assertThat(read("{'id':'set','products':[{'id':'a'}]}", "--flatten=products"))
+        .containsExactly("set {'products.id':'a'}");
+  }
+
+  @Test
   void numbersBecomeDatesOnlyInAFieldOfDates() throws IOException {
     String file = "id,stock_on_hand\na,45500.5\nb,23893\n";
 
@@ -129,6 +141,7 @@ class GuessesTest extends FilesTest {
         "{'products':{'k':{'id':'a','t':'x'}},'bundles':[{'id':'b','t':'y'}]}",
         "{'products':[{'id':'a','t':'x'}],'pad':'%s','bundles':[{'id':'b','t':'y'}]}",
         "{'products':{'k':{'id':'a','t':'x'}},'pad':'%s','bundles':{'m':{'id':'b'}}}",
+        "{'id':'export-7','products':[{'id':'a','t':'x'}]}",
         "<r><all><products id='a' t='x'/></all><sets><set id='b' t='y'/></sets></r>",
         "<r><group id='1'><products id='a' t='x'/></group><group id='2'/></r>"
       })
