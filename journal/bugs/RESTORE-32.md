@@ -10,6 +10,8 @@
 
 **Cost.** A rollback that is still loading begins again after a failover, or when its checkpoint's rows move from the log to the store.
 
-**What is not covered.** A stage may leave out the files that the nodes held when it began. By our reading, if a compaction frees one of those and the store also loses it before the rollback is saved, the rollback is saved and cannot be served. That was not run.
+**A file that the stage left out.** A stage leaves out the files that the nodes hold when it begins. A compaction could free one of those while it loaded, and if the store had lost it too, the rollback was saved and could never be served. A rollback is now saved only while the stage and the collection's served copies hold all its files between them. If they no longer do, it begins again with a stage of the whole checkpoint, which depends on nothing else.
+
+Staging the whole checkpoint every time would be simpler, but charges the shared segments twice, so tight clusters would refuse rollbacks that fit. Staging only what is missing again could go on for as long as compactions do. The cost is a second load in that rare case, which needs room for the whole checkpoint. `StaleStageTest.aRollbackIsSavedOnlyWhileTheNodesHoldAllItsFiles` failed before.
 
 **Test.** `StaleStageTest`, whose three cases failed before: set again, deleted and made again, and set again before a failover. The other ways have no test of their own.

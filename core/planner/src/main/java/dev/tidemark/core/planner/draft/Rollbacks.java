@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -54,6 +55,9 @@ final class Rollbacks {
 
   /** Of the stages that this planner began. */
   private final Map<CollectionRuntime, Source> sources = new HashMap<>();
+
+  /** The pieces of each stage that left out those which the collection's own copies held. */
+  private final Map<CollectionRuntime, Set<Piece>> partial = new HashMap<>();
 
   Rollbacks(
       PlannerState planner,
@@ -118,12 +122,15 @@ final class Rollbacks {
 
     if (runtimes.find(name).isEmpty()) {
       collection.writes().admitEdition(rows, null);
-      ReplicaSet replicas = collection.replicas();
-      boolean served = replicas.isCoveredBy(replicas.inSync());
-      if (served && rows.storedBeyond(state.current()).isEmpty()) {
+      boolean served = isServed(collection);
+      List<Piece> beyond = rows.storedBeyond(state.current());
+      if (served && beyond.isEmpty()) {
         return save(collection, checkpoint, rows);
       }
-      begin(new CatalogRecord.Staged(name, checkpoint, !served, false));
+      CollectionRuntime begun = begin(new CatalogRecord.Staged(name, checkpoint, !served, false));
+      if (served) {
+        partial.put(begun, Set.copyOf(beyond));
+      }
     }
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
@@ -133,7 +140,10 @@ final class Rollbacks {
     Drafts.requireNoBadFile(
         stage, "checkpoint " + checkpoint, "mend the engine, or choose another checkpoint");
 
-    if (Drafts.isServed(stage)) {
+    if (Drafts.isServed(stage) && !holdAllOf(rows, collection, stage)) {
+      drop.accept(stage);
+      keep(begin(new CatalogRecord.Staged(name, checkpoint, true, false)));
+    } else if (Drafts.isServed(stage)) {
       OptionalLong change =
           DraftName.isFixedStage(name)
               ? save(collection, checkpoint, rows)
@@ -146,6 +156,23 @@ final class Rollbacks {
       collection.writes().admitEdition(SavedRows.of(stage.state()), stage.replicas());
     }
     return notYet(rollback.waiting, "the nodes are still loading checkpoint " + checkpoint);
+  }
+
+  private static boolean isServed(CollectionRuntime collection) {
+    ReplicaSet replicas = collection.replicas();
+    return replicas.isCoveredBy(replicas.inSync());
+  }
+
+  /**
+   * A compaction or a node's restart may have taken a file that the stage left out, and the store
+   * may have lost it. The rollback was then saved, and could never be served ({@code
+   * StaleStageTest}).
+   */
+  private boolean holdAllOf(SavedRows rows, CollectionRuntime collection, CollectionRuntime stage) {
+    Set<Piece> staged = partial.get(stage);
+    return staged == null
+        || (isServed(collection)
+            && staged.containsAll(rows.storedBeyond(collection.state().current())));
   }
 
   /** Whether some of its segments may hide rows of others. */
@@ -180,6 +207,7 @@ final class Rollbacks {
       if (stage.replicas().isDropped()) {
         stages.remove(stage);
         sources.remove(stage);
+        partial.remove(stage);
       } else if (stages.getOrDefault(stage, 0L) < planner.now()) {
         drop.accept(stage);
       }
