@@ -6,7 +6,7 @@ Every upgrade up to 0.6.0 stopped the whole cluster, because two releases refuse
 
 ## The design
 
-It is Kafka's, with one number. `FeatureLevels.SUPPORTED` is a release's range, and the catalog holds the cluster's level. Everything in 0.6.0 is level 1.
+It is Kafka's, with one number. `FeatureLevels.SUPPORTED` is a release's range, and the catalog holds the cluster's level. 367849ef is level 1, 0.6.0 adds level 2, and 0.7.0 supports 2 and 3.
 
 - **Raising it.** The leader checks every seat of its roster, every registered node and every connected worker, and then records `LevelRaised`, which ends its log entry. With cells, the node that takes the call first checks them all, since cells call each other. A new cluster takes its release's highest level, unless it [replaces one that has lost its disks](bugs/RESTORE-12.md).
 - **Learning it.** Hellos carry the level, and a process says hello again before its first frame under a higher one. So whoever reads a message of the new level already knows of that level, whichever link it came by. A process adopts only its own cell's.
@@ -30,7 +30,7 @@ The first change of a release that needs it raises `SUPPORTED.highest`, and name
 
 The planner and the replay ask `Catalog.level()`, and nodes and workers `Wire.level()`. Two nodes learn of a level at different moments, so what must be alike on all copies, such as a charge or a ranking, has to be named by the version and not read from the wire.
 
-The next release raises `SUPPORTED.lowest`, and deletes the gates on writing. Readers of stored formats and branches of the replay stay. At each release, rewrite `schema.txt` as `SchemaTest` says: its diff is the list of what needed a gate. That test catches a removed, moved or retyped part. Nothing but review catches a forgotten gate.
+The next release raises `SUPPORTED.lowest`, and deletes the gates on writing. Readers of stored formats stay, and branches of the replay move to [the upgrader](one-upgrader.md). At each release, rewrite `schema.txt` as `SchemaTest` says: its diff is the list of what needed a gate. That test catches a removed, moved or retyped part. Nothing but review catches a forgotten gate.
 
 ## What was not chosen
 

@@ -17,3 +17,5 @@
 **Still open.** Outputs that 0.5.0 numbered keep their numbers, and no upgrade can find their places from what it stored. Take seals A, B and C, and rewrite A and C one after the other. Either order leaves B as change 2 and two outputs as changes 4 and 5, with the same ids. One output belongs beneath B and the other above it, and only the files, which are opaque, say which. 0.5.0 also let A and C be joined, and that output has no right place at all. Nor does a segment say which release numbered it. To refuse such collections would stop every engine that needs no order, which is all that 0.5.0's manual provided for. `OpaqueHistoryTest.anOutputThat050NumberedLiesBeneathTheSealsThatFollowedItsInputs` is expected to fail.
 
 **Checked by** a model that did not write this argument. It holds for an automatic repair from a snapshot. But a compaction that is still in the log does name its inputs. The expected failure replays just such a record, so it does not show the impossible case. Status could also name the shards that may be affected. Neither that nor a repair from the log was built, so this is an open bug and no limit.
+
+**In 0.7.0.** What is left is damage that an earlier release did, so it is [a step of the upgrade](../../docs/upgrading.md#damage-that-earlier-releases-did).

@@ -19,3 +19,5 @@
 **The limit.** If 0.4.0 had spread the wrong history to every member, or to all but those that are behind, nothing is left to compare it with. A member that is behind looks the same whichever history is right, and to refuse for it would stop sound upgrades. [The manual](../../docs/coordinators.md#when-catalogs-differ) states that, and `aHistoryThatRelease4SpreadToAllButALaggardIsNotServed` is expected to fail. A cluster that has run 0.5.0 has had its vote already.
 
 **The limit, checked.** A second model checked it by reading, and **it stands**. 0.4.0 wrote no archive. Its upgrade stops every process, so no node holds a version to compare. The store may still have the lost writes' files, but those look like abandoned uploads, and a logged write has none. A laggard's log could contradict the others only at an entry that they still have, and their snapshot has replaced those.
+
+**In 0.7.0.** What is left is damage that an earlier release did, so it is [a step of the upgrade](../../docs/upgrading.md#damage-that-earlier-releases-did).

@@ -30,3 +30,5 @@ The skip before a first collection ([LOG-31](LOG-31.md)) used the same order as 
 - `LostDisksTest.noSearchGetsAFinal404ThoughEveryProcessHasRestartedAndNothingWasArchived`
 
 **Limit.** While every node and worker that is connected still runs the release before, nobody can read for the leader, and a loss is found only afterwards, as in that release.
+
+**In 0.7.0.** That limit is gone. Every process that can connect supports level 2 and so can read for the leader, on either release. A group whose upgrade was never finalized catches up too (`StartCheckTest.disksOfAnUpgradeThatWasNeverFinalizedCatchUpToo`).

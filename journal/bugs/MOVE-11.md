@@ -20,3 +20,5 @@ So that this refusal does not come with the collection gone, `backup --drop` dro
 **What it leaves.** The trial restore's warning comes from the first cell, so it is missing if the collection's own cell was finalized later. `backup --drop` still refuses. A model that tested this also saw that finalizing expires a later cell's tokens, which name their cell only from then on. That is safe, and was left. A cell whose coordinators still run the release before reports no such names, so a name that leaves it loses what that release lost.
 
 **Test.** In `MovedNameTest`, `aNameStaysUntilItsGuardsFromBeforeTheUpgradeHaveExpired` and the two after it, which failed without the fix, and `LastBackupTest`.
+
+**In 0.7.0.** A cell that reports no such names can no longer connect, and every cell leaves level 1 before it plans. The mark stays, since a full stop can bring receipts of level 1, and the upgrader records it. Levels 2 and 3 move guards alike, so no mark is needed between them.

@@ -11,3 +11,5 @@
 **Cost.** For ten minutes more, as before the upgrade, another cell's token with a low revision can pass for the cell's own.
 
 **Test.** `MovedNameTest.aLaterCellsTokenOutlastsTheUpgrade` failed before, and `butNoOtherThatNamesTheFirstCellPassesForIt` is new.
+
+**In 0.7.0.** The fix and its tests went with feature level 1, which is now left only at a full stop. A later cell's token from before that gets `expired_token`, which is safe.

@@ -20,3 +20,5 @@
 **Cost.** A pipeline that remembers ids must list them again after a restore. The replay of a restore differs, so it needs feature level 2. Below that, a file that is uploaded after the restore still passes.
 
 **Tests.** `BegunBeforeABreakTest` has every kind of change that names a segment, across each kind of break, and changes that were waiting at the break.
+
+**In 0.7.0.** The rest went with feature level 1, and so did the ten minutes of refusals. A restore always lands in a catalog of level 2 or 3, which both give new ids. One way remained: a forced start on a log of level 1 is logged before the level can be raised. So it is logged with the raised catalog, as a catch-up is. `CatalogReplicaTest.aForcedStartOnALogOfLevel1GivesAnOwnEnginesSegmentsNewIds` tests that.

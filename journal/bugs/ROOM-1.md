@@ -13,3 +13,5 @@
 **Tests.** `TailChargesTest` compares the planner's charge with what the real engine builds, for fourteen kinds of value under six analyzers. It allows each built object a fixed 3 KiB.
 
 **What is still open.** Entries that cannot be served become a seal, which is not weighed again: its writes are acknowledged, so a refusal would serve them no sooner. If it outgrows their charge, it waits for memory. The only known way there is dense text that a release before 0.6.0 acknowledged. `UnweighedTest.evenOnANodeThatHadRoomOnlyForTheirCharge` is expected to fail, and `moreMemoryServesThem` shows the way out. The rows themselves are larger than the node, so no order of loading them helps. [Rewriting them in the store](../turning-without-room.md) was built, and took the collection off line.
+
+**In 0.7.0.** What is left is damage that an earlier release did, so it is [a step of the upgrade](../../docs/upgrading.md#damage-that-earlier-releases-did).

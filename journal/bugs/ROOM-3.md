@@ -13,3 +13,5 @@
 **Tests.** `RoomCheckTest`.
 
 **What is still open.** Such a rollback that an earlier release saved waits until its nodes have more memory. Another rollback also ends the wait, as we saw on real processes. Storing the patched rows in the waiting edition would not do, since their segments must then load beside the ones that it shared with current. [Storing them with the copies let go](../turning-without-room.md) was built and served it, but forces the promotion. `RoomCheckTest` has the expected failure.
+
+**In 0.7.0.** What is left is damage that an earlier release did, so it is [a step of the upgrade](../../docs/upgrading.md#damage-that-earlier-releases-did).

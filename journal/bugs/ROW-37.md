@@ -18,3 +18,5 @@ The publish then goes on as for marked seals. It needs feature level 2, since th
 **Cost.** None.
 
 **Test.** `OlderDraftsTest.aBlockedOneIsPublishedByDiscarding` was expected to fail, and the three after it cover the other cases. On real processes, a draft that 0.4.0 had blocked was published with its own rows and the right position in both of those cases, and refused in the third.
+
+**In 0.7.0.** The planner no longer works marks out. [The upgrader](../one-upgrader.md) does, once, for a copy that comes straight from 0.4.0. What is left is [a step of the upgrade](../../docs/upgrading.md#damage-that-earlier-releases-did).

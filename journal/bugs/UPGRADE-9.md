@@ -1,6 +1,6 @@
 # UPGRADE-9: empty coordinators that restart while their store is down stay at feature level 1
 
-**Found by** a model that tested the third fix of [RESTORE-12](RESTORE-12.md), which caused it. Rank 3. It is open. No loss was seen.
+**Found by** a model that tested the third fix of [RESTORE-12](RESTORE-12.md), which caused it. Rank 3. No loss was seen.
 
 **How it showed.** The store was down when one empty coordinator first started. The coordinator was restarted once, and the store was then mended.
 
@@ -11,6 +11,10 @@ Without the restart, both ended at level 2.
 
 **Cause.** `FirstLevel` knows only in memory that it awaits its look in the store. The next leader finds a registered node, and takes the level for chosen.
 
-**Fix.** None was tried. The log could record that the look is pending. The refusal advises `upgrade finalize`, which was not run in this state.
+**Fix.** It did not go with feature level 1: such coordinators then stayed at level 2 of 3. But the log already says that the look is pending, since a cluster whose store has never answered has no mark of a store. So a new leader looks again if the cluster has no collection, no cells and no such mark.
 
-**Test.** `FirstLevelTest.alsoIfItsLeaderChangesDuringTheLook` is expected to fail.
+A look that finds no archive now takes the highest level that the cluster's connected nodes and workers support. It would otherwise have shut out those of 0.6.0.
+
+**What it leaves.** A leader that changes between the store's mark and the raising of the level leaves the cluster at level 2. Status says so, and `upgrade finalize` mends it.
+
+**Test.** `FirstLevelTest.alsoIfItsLeaderChangesDuringTheLook` was expected to fail. It was not tried again on real processes.

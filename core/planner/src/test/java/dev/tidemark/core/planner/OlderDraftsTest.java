@@ -159,7 +159,10 @@ class OlderDraftsTest {
   }
 
   @Test
-  @KnownBug(id = "ROW-37", limit = "upgrading.md", fails = "make the draft again")
+  @KnownBug(
+      id = "ROW-37",
+      limit = "upgrading.md#damage-that-earlier-releases-did",
+      fails = "make the draft again")
   void oneWhoseWritesWereMergedIsPublishedToo() {
     mergeOwnWriteBehindBlockedOne();
 

@@ -272,7 +272,10 @@ class OpaqueHistoryTest {
 
   /** 0.5.0 logged a compaction without {@link CatalogRecord.Positioned}. */
   @Test
-  @KnownBug(id = "ENGINE-24", limit = "upgrading.md", fails = "the newest segment")
+  @KnownBug(
+      id = "ENGINE-24",
+      limit = "upgrading.md#damage-that-earlier-releases-did",
+      fails = "the newest segment")
   void anOutputThat050NumberedLiesBeneathTheSealsThatFollowedItsInputs() {
     pipeline.seal(SHOP, 1);
     pipeline.seal(SHOP, 2);

@@ -127,7 +127,10 @@ class RoomCheckTest {
   }
 
   @Test
-  @KnownBug(id = "ROOM-3", limit = "upgrading.md", fails = "a job that stores the patched rows")
+  @KnownBug(
+      id = "ROOM-3",
+      limit = "upgrading.md#damage-that-earlier-releases-did",
+      fails = "a job that stores the patched rows")
   void aRollbackThatAnEarlierReleaseSavedWithoutRoomIsCompactedUntilItFits() {
     rollBackPatchesAndFillTheNode();
     Rig next = leadAfter(new CatalogRecord.RolledBack("shop", "patched"), 0);

@@ -96,7 +96,10 @@ class UnweighedTest {
   }
 
   @Test
-  @KnownBug(id = "ROOM-1", limit = "upgrading.md", fails = "acknowledged writes that wait")
+  @KnownBug(
+      id = "ROOM-1",
+      limit = "upgrading.md#damage-that-earlier-releases-did",
+      fails = "acknowledged writes that wait")
   void evenOnANodeThatHadRoomOnlyForTheirCharge() {
     sealEntriesAtThirtyTimesTheirLines(32 * MB);
 
