@@ -87,3 +87,9 @@ The archive and the tally are written apart, so it can show a copy that the tall
 Our first version asked the archive before it compared the tally. `LoneStartTest` showed that a copy which the tally had already exposed then waited for the archive.
 
 It costs a restart three listings and a read or two. The test is `OldCopyTest.theArchiveStopsACopyThatTheNotesMissAndTheRightDirectoryStillStarts`.
+
+## Closed in 0.7.0
+
+We took the first kind of fix after all. A lone coordinator [replies once the archive has the change](../replying-from-the-archive.md), so a copy of any age catches up with every acknowledged write. The tally, and the tests named above that were about it, are gone. The skip and the nodes' evidence stay, for a store that goes back together with the directory.
+
+`OldCopyTest.soDoesOneFromTheLastMomentBeforeACrash` takes the place of the test that was expected to fail. That test hid the archive, which is now the store losing files, and so outside [the fault model](../../docs/failures.md#the-fault-model).

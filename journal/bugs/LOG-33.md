@@ -46,3 +46,7 @@ A model that tested this fix stopped three members in turn under load, and put o
 **Cost.** A follower's stop may also take one write to the store, and at most 2 s. Its part overlaps the leader's next.
 
 **Tests.** In `StartCheckTest`, `soDoesOneThatLostItsLeadSinceTheOthersStoppedFirst` failed before, and `aFollowerThatStopsOverlapsItsLeadersPartsAndHarmsNone` and `oneThatIsEvictedOrHasJustStartedCompletesNothing` are new. On real processes, five stops with the leader first, second or last lost none of 3,570 writes. Without the fix, the same script lost 58 of 182 with the leader last.
+
+## What is left in 0.7.0
+
+A group with `--acknowledge store` [loses nothing](../replying-from-the-archive.md) (`LeaseTest`). Without it, [the lease](../a-lease-from-the-store.md) ends while the archive lags by 30 s, which bounds the loss in an outage of the store. It stays a known issue, since the cure costs every write a trip to the store.

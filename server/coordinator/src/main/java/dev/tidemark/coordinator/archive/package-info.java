@@ -4,8 +4,9 @@
  * models it.
  *
  * <p>The leading coordinator writes its log to the store about once a second, through a worker or a
- * node, and adds a snapshot now and then. No write waits for that, and an idle cluster writes
- * nothing. {@code tidemark status} shows the archive's lag, and past 10 s that is a problem.
+ * node, and adds a snapshot now and then. Where replies wait for that, as on a lone coordinator, it
+ * writes as soon as one does. An idle cluster writes nothing. {@code tidemark status} shows the
+ * archive's lag, and past 10 s that is a problem.
  *
  * <ul>
  *   <li>A file is deleted from the store only once no kept state needs it. So nothing is deleted

@@ -116,6 +116,24 @@ class DivergenceTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "LOG-36", fails = "what the leader acknowledged")
+  void whatALeaderAcknowledgedSurvivesThoughTheMajorityAppliedItDifferently() throws IOException {
+    try (var group = new TestGroup(dir, 3, 5).startAll()) {
+      group.assertNothingLost();
+      TestGroup.Running leader = group.get(group.leader());
+      List<TestGroup.Running> others =
+          group.others(leader.member.id()).stream().map(group::get).toList();
+      others.forEach(each -> each.ledger.rejects = true);
+      var _ = group.tryWrite(leader, "");
+      TestGroup.until("it stops", leader.failure::isDone);
+
+      assertThat(others.getFirst().ledger.entries())
+          .as("what the leader acknowledged")
+          .containsAll(group.confirmed);
+    }
+  }
+
   private static void leaveBehind(TestGroup group, String id) throws IOException {
     Path snapshot = group.files(id, "snapshot.").getFirst();
     Files.move(
