@@ -34,6 +34,13 @@ An evicted cell that still reported would have kept the first cell from giving i
 
 ## What it costs
 
-Every replacement takes one lease longer, which is 30 s by default.
+Every replacement takes one lease longer, which is 30 s by default. Three coordinators lost their disks three times, with one node and 1,000 rows. Both releases ran side by side on eight cores of a busy machine, so only the difference counts.
+
+| from `restore --archive` to the first saved write, s | | | |
+| --- | --- | --- | --- |
+| 0.6.0 | 4.6 | 5.5 | 9.9 |
+| with the default lease | 36.8 | 34.3 | 33.7 |
+
+With a lease of 5 s, single runs took 11 s from the archive, 9 s for `--replace` and 8 s for `forget-cell`. The drill under load was not run again. Its target is 60 s, and it took 8 to 11 s without the wait.
 
 A cluster that has not finalized the upgrade has recorded no lease. It needs `--assume-stopped`, and is given six seconds to see the note. Forgetting a cell that stopped cleanly needs a flag where it needed none.
