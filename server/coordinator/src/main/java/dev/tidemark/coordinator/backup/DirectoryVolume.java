@@ -27,8 +27,6 @@ record DirectoryVolume(Path root) implements Volume {
   private static final String PARTIAL = ".tidemark-part";
 
   /** A file system refuses a new folder and file while it still reports a few blocks. */
-  private static final long NEARLY_NO_BYTES = 1 << 20;
-
   @Override
   public boolean isEmpty() throws IOException {
     try (Stream<Path> entries = Files.list(Files.createDirectories(root))) {
