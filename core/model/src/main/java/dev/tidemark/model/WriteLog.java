@@ -20,6 +20,8 @@ public interface WriteLog {
   }
 
   /**
+   * With one more entry.
+   *
    * @throws IllegalArgumentException unless its number is above all others
    */
   WriteLog append(TailEntry later);
