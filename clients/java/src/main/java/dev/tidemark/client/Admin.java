@@ -80,7 +80,7 @@ public final class Admin {
     return dropAt(collection, cell, null);
   }
 
-  /** Drops it even if it has been written since a backup of it alone. */
+  /** Drops it without the checkpoint that a service with cells keeps for a day. */
   public CollectionStatus dropDiscardingChanges(String collection, @Nullable String cell) {
     return dropAt(collection, cell, new DropRequest(true));
   }

@@ -3,6 +3,7 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,6 +90,12 @@ class CollectionRestoreTest {
       JsonNode back = ok(inSecond, "POST", SHOP + "/rollback", "{\"checkpoint\": \"full\"}");
       assertThat(search(inSecond, "\"min_change\": " + back.get("change")).get("total").asInt())
           .isEqualTo(ROWS);
+
+      cluster.processes("cell2", Role.COORDINATOR).forEach(LocalProcess::kill);
+      Path unchecked = dir.resolve("second");
+      assertThat(first.fails("restore", unchecked, "--collection=shop", "--as=copy"))
+          .contains("cell cell2 does not answer");
+      first.ok("restore", unchecked, "--collection=shop", "--as=copy", "--discard-changes");
     }
   }
 
