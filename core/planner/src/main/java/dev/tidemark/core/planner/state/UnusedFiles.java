@@ -73,8 +73,7 @@ public final class UnusedFiles {
   }
 
   private void find(Supplier<Set<String>> unused) {
-    adviser.ask(
-        unused::get, files -> found.addAll(Objects.requireNonNullElse(files, Set.<String>of())));
+    adviser.ask(unused, files -> found.addAll(Objects.requireNonNullElse(files, Set.<String>of())));
   }
 
   private static Set<String> unused(Since since, List<CollectionState> kin) {
