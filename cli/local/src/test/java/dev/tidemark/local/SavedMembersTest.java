@@ -18,9 +18,9 @@ class SavedMembersTest {
 
   @Test
   void portsFollowTheGivenOneAndPassOverThoseInUse() throws IOException {
-    // This JVM now holds the block of ports that starts here.
-    int first = Ports.next(Set.of());
-    int busy = Ports.next(Set.of());
+    // This JVM holds the block of that port, and would hand out its lowest ones first.
+    int first = Ports.firstAbove(Ports.next(Set.of()) + 30, Set.of());
+    int busy = Ports.firstAbove(first, Set.of());
     try (var _ = new ServerSocket(busy, 1, InetAddress.ofLiteral(LocalMember.HOST))) {
       List<Integer> free =
           IntStream.range(first, first + 50).filter(Ports::isFree).limit(6).boxed().toList();
