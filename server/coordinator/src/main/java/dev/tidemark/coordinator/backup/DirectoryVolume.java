@@ -26,7 +26,6 @@ record DirectoryVolume(Path root) implements Volume {
   /** Ends the name of a file until it is whole. */
   private static final String PARTIAL = ".tidemark-part";
 
-  /** A file system refuses a new folder and file while it still reports a few blocks. */
   @Override
   public boolean isEmpty() throws IOException {
     try (Stream<Path> entries = Files.list(Files.createDirectories(root))) {
