@@ -208,8 +208,8 @@ paths:
         the row passes those filters. A patch of no row is ignored too, unless it has `"_upsert":
         true`, which makes the row. If any line is bad, nothing is saved.
 
-        An upsert makes a missing row whatever its `_if`. A patch that would grow its row past 1 MiB
-        of compact JSON is ignored. An `_if` has the limits of a search's filters, and needs a
+        An upsert makes a missing row whatever its `_if`. Patches may grow a row past the 1 MiB of
+        one line. An `_if` has the limits of a search's filters, and needs a
         condition as a delete by filter does. A revision is a whole number from 0 up and never `null`,
         and an ignored line records none. A row keeps its revision for as
         long as it exists, and after a delete for at least a day of the cluster's running (1,440
@@ -222,7 +222,7 @@ paths:
         - $ref: '#/components/parameters/want_entries'
       requestBody:
         required: true
-        description: JSON Lines, up to 32 MiB and 200,000 rows of up to 1 MiB each.
+        description: JSON Lines, up to 32 MiB and 200,000 lines of up to 1 MiB each.
         content:
           application/x-ndjson:
             schema: {type: string}
@@ -807,7 +807,7 @@ paths:
         - $ref: '#/components/parameters/want_entries'
       requestBody:
         required: true
-        description: JSON Lines, up to 32 MiB and 200,000 rows of up to 1 MiB each.
+        description: JSON Lines, up to 32 MiB and 200,000 lines of up to 1 MiB each.
         content:
           application/x-ndjson:
             schema: {type: string}
@@ -2016,6 +2016,9 @@ components:
           format: int64
         keeps_deletes:
           description: Present while a draft needs each delete, also of a row that its batch writes again. A draft may begin before a seal is posted, so a pipeline should always keep them.
+          type: boolean
+        unlimited_rows:
+          description: Present once a patch applies however long its row becomes, which is from feature level 3 on.
           type: boolean
 
     CollectionSpec:

@@ -43,7 +43,7 @@ public record SealedRow(
                     step ->
                         step.asWritten()
                             || step.mark().isExpiring()
-                            || step.bound() == WriteStep.Bound.SHORTEST));
+                            || step.bound().compareTo(WriteStep.Bound.SHORTEST) >= 0));
   }
 
   /** As {@link RowFields#json}, and empty for a delete. */

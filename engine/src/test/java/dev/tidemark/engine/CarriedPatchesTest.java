@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The collection alone judges whether a patch makes its row too large. */
+/** The collection alone judges whether a patch of release 0.6.0 makes its row too large. */
 class CarriedPatchesTest extends ChangesSinceForkTest {
   private static final String SMALL = "{'id':'a','rev':1}";
   private static final String LARGE = "{'id':'a','rev':1,'title':'" + "x ".repeat(524_200) + "'}";
@@ -38,6 +38,7 @@ class CarriedPatchesTest extends ChangesSinceForkTest {
 
   private boolean isInDraft(String row, String draftsRow, String patch, boolean amongFilters)
       throws IOException {
+    shelf.rules = shelf.rules.withUnlimitedRows(false);
     write(row);
     beginDraft(false);
     writeToDraft(draftsRow);

@@ -108,7 +108,9 @@ class PatchWorkTest extends EditingTest {
           title | '😀/é\\n'
           added | '2025-05-31'
           """)
-  void aPatchMayFillARowToItsLimitAndNoFurther(String field, String value) throws IOException {
+  void aPatchThat060SavedMayFillARowToItsLimitAndNoFurther(String field, String value)
+      throws IOException {
+    shelf.rules = shelf.rules.withUnlimitedRows(false);
     int count = 1_000_000 / (value.getBytes(StandardCharsets.UTF_8).length + 1);
     String row =
         "{'id':'a','%s':[%s]".formatted(field, String.join(",", Collections.nCopies(count, value)));

@@ -14,6 +14,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  *     collection that was restored from an older cluster.
  * @param keepsDeletes whether a seal keeps the delete of a row that its batch writes again. That
  *     takes the row's revision to a draft, which would otherwise lose it ({@code RebuildTest}).
+ * @param unlimitedRows whether a patch applies however long its row becomes, as it does from
+ *     feature level 3 on
  */
 public record BuildRules(
     CollectionSpec spec,
@@ -22,7 +24,8 @@ public record BuildRules(
     long maxSpanningBytes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean edits,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skippedEpochs,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsDeletes) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsDeletes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unlimitedRows) {
   /** A day, at the default of a minute for each upload epoch. */
   public static final long DAY_EPOCHS = 24 * 60;
 
@@ -35,37 +38,91 @@ public record BuildRules(
   /** The rules of a collection without edits. */
   public BuildRules(
       CollectionSpec spec, long uploadEpoch, long maxSegmentBytes, long maxSpanningBytes) {
-    this(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, false, 0, false);
+    this(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, false, 0, false, true);
   }
 
   public BuildRules withSpec(CollectionSpec other) {
     return new BuildRules(
-        other, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs, keepsDeletes);
+        other,
+        uploadEpoch,
+        maxSegmentBytes,
+        maxSpanningBytes,
+        edits,
+        skippedEpochs,
+        keepsDeletes,
+        unlimitedRows);
   }
 
   public BuildRules withEdits(boolean any) {
     return new BuildRules(
-        spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, any, skippedEpochs, keepsDeletes);
+        spec,
+        uploadEpoch,
+        maxSegmentBytes,
+        maxSpanningBytes,
+        any,
+        skippedEpochs,
+        keepsDeletes,
+        unlimitedRows);
   }
 
   public BuildRules withMaxSegmentBytes(long bytes) {
     return new BuildRules(
-        spec, uploadEpoch, bytes, maxSpanningBytes, edits, skippedEpochs, keepsDeletes);
+        spec,
+        uploadEpoch,
+        bytes,
+        maxSpanningBytes,
+        edits,
+        skippedEpochs,
+        keepsDeletes,
+        unlimitedRows);
   }
 
   public BuildRules inEpoch(long epoch) {
     return new BuildRules(
-        spec, epoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs, keepsDeletes);
+        spec,
+        epoch,
+        maxSegmentBytes,
+        maxSpanningBytes,
+        edits,
+        skippedEpochs,
+        keepsDeletes,
+        unlimitedRows);
   }
 
   public BuildRules skipping(long epochs) {
     return new BuildRules(
-        spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, epochs, keepsDeletes);
+        spec,
+        uploadEpoch,
+        maxSegmentBytes,
+        maxSpanningBytes,
+        edits,
+        epochs,
+        keepsDeletes,
+        unlimitedRows);
   }
 
   public BuildRules keepingDeletes(boolean keeps) {
     return new BuildRules(
-        spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs, keeps);
+        spec,
+        uploadEpoch,
+        maxSegmentBytes,
+        maxSpanningBytes,
+        edits,
+        skippedEpochs,
+        keeps,
+        unlimitedRows);
+  }
+
+  public BuildRules withUnlimitedRows(boolean unlimited) {
+    return new BuildRules(
+        spec,
+        uploadEpoch,
+        maxSegmentBytes,
+        maxSpanningBytes,
+        edits,
+        skippedEpochs,
+        keepsDeletes,
+        unlimited);
   }
 
   /**

@@ -15,6 +15,9 @@ public final class TailCut {
   private static final int ENTRY_BYTES = 4 * Long.BYTES + Integer.BYTES;
   private static final int LINES_BYTES = 6 * Integer.BYTES;
 
+  /** Added to the shard of lines with {@link ShardLines#unlimitedRows}, from format 7 on. */
+  private static final int UNLIMITED_ROWS = 1 << 30;
+
   private TailCut() {}
 
   /** There must be at least one entry. */
@@ -56,7 +59,8 @@ public final class TailCut {
     out.putLong(entry.change()).putLong(entry.age()).putLong(entry.stretch());
     out.putLong(entry.patchCharge()).putInt(entry.lines().size());
     for (ShardLines lines : entry.lines()) {
-      out.putInt(lines.bytes().length).put(lines.bytes()).putInt(lines.shard());
+      out.putInt(lines.bytes().length).put(lines.bytes());
+      out.putInt(lines.shard() | (lines.unlimitedRows() ? UNLIMITED_ROWS : 0));
       out.putInt(lines.rows())
           .putInt(lines.deletes())
           .putInt(lines.edits())
@@ -80,8 +84,17 @@ public final class TailCut {
     for (int at = 0; at < lines.length; at++) {
       var bytes = new byte[in.getInt()];
       in.get(bytes);
+      int shard = in.getInt();
       lines[at] =
-          new ShardLines(in.getInt(), bytes, in.getInt(), in.getInt(), in.getInt(), in.getInt());
+          new ShardLines(
+              shard & ~UNLIMITED_ROWS,
+              bytes,
+              in.getInt(),
+              in.getInt(),
+              in.getInt(),
+              in.getInt(),
+              0,
+              (shard & UNLIMITED_ROWS) != 0);
     }
     return List.of(lines);
   }

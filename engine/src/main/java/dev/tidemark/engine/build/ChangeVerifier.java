@@ -94,7 +94,8 @@ public final class ChangeVerifier {
     var lines = new ArrayList<Row>();
     SealedRow wanted;
     try {
-      WriteStep.unpack(row.steps(), 0).forEach(step -> lines.add(parser.storedLine(step.line())));
+      List<WriteStep> steps = WriteStep.unpack(row.steps(), 0);
+      steps.forEach(step -> lines.add(parser.storedLine(step.line())));
       lines.forEach(line -> parser.check(line.edit().condition()));
       if (row.mark().kind() == RowMark.Kind.REWRITTEN) {
         lines.add(Row.deleteOf(row.idText()));
@@ -103,7 +104,10 @@ public final class ChangeVerifier {
         var edit = new Edit(false, List.of(), Math.max(0, row.mark().revision()), List.of());
         lines.add(lineOf(row).with(edit));
       }
-      wanted = SealRows.of(lines, rules.inEpoch(epoch).skipping(0).keepingDeletes(true)).getFirst();
+      // A pipeline that was built with release 0.6.0 still limits the rows that it patches.
+      boolean limited = steps.stream().anyMatch(step -> step.bound() == WriteStep.Bound.SHORTEST);
+      BuildRules its = rules.inEpoch(epoch).skipping(0).keepingDeletes(true);
+      wanted = SealRows.of(lines, limited ? its.withUnlimitedRows(false) : its).getFirst();
     } catch (IndexOutOfBoundsException | UncheckedIOException e) {
       throw new InvalidObjectException("a seal has a malformed edit", e);
     }

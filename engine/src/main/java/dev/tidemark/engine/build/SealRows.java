@@ -121,7 +121,8 @@ public final class SealRows {
         lines.stream()
             .map(
                 line ->
-                    new WriteStep(SealedRow.UNNUMBERED, sealed(line, null, rules).mark(), line.row))
+                    new WriteStep(SealedRow.UNNUMBERED, sealed(line, null, rules).mark(), line.row)
+                        .limitedUnless(rules.unlimitedRows()))
             .toList();
     return WriteStep.pack(last.shard, last.id, steps);
   }

@@ -109,10 +109,10 @@ final class OpenRow {
     return index < 0 ? List.of() : cell(index).sorted();
   }
 
-  /** Returns false, and changes nothing, if the row would be too long. */
+  /** Returns false, and changes nothing, if the row would be too long for an earlier release. */
   boolean patch(Row line, Bound bound) {
     List<Cell> given = cellsOf(line.values());
-    if (mayPassLimit(given) && bound != Bound.NONE && growsPastLimit(line, given, bound)) {
+    if (mayPassLimit(given) && bound.limits() && growsPastLimit(line, given, bound)) {
       return false;
     }
     fields = line.values().fields();

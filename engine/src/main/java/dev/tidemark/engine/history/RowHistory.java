@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A write with a revision is ignored unless that is above the last one. A write without one
  *       leaves the last one as it is, and so does a delete.
- *   <li>A patch is ignored if there is no row, or if it would grow the row past its {@link
- *       WriteStep.Bound limit}. So is a write whose condition the row fails.
+ *   <li>A patch is ignored if there is no row, and so is a write whose condition the row fails. An
+ *       earlier release's patch keeps its {@link WriteStep.Bound limit} on the row's length.
  *   <li>An upsert is a patch if there is a row, and otherwise a whole row with no condition.
  *   <li>A deleted row's revision is kept for a while, as {@link LastRevision} says.
  * </ul>

@@ -34,16 +34,21 @@ public record WriteStep(
   private static final int MOST_HEAD_BYTES = 37;
 
   /**
-   * How a patch's row is measured against the limit. A saved patch keeps the rule of its release,
-   * or an upgrade would change rows that have been served ({@code PatchWorkTest}).
+   * How a patch's row is measured against the limit of 1 MiB that rows once had. A saved patch
+   * keeps the rule of its release, or an upgrade would change rows that have been served ({@code
+   * PatchWorkTest}).
    */
   public enum Bound {
     /** Not at all: a patch of 0.3.0, one that has been {@link #judged}, or no patch. */
     NONE(0),
     /** As it is printed, with 1.0 for 1: a patch of 0.4.0. */
     PRINTED(2),
-    /** By the shortest JSON that says the same. */
-    SHORTEST(8);
+    /** By the shortest JSON that says the same: a patch from below feature level 3. */
+    SHORTEST(8),
+    /** Not at all: any later patch. Release 0.6.0 reads it as {@link #NONE}, to the same effect. */
+    UNLIMITED(16);
+
+    private static final List<Bound> ALL = List.of(values());
 
     private final int flag;
 
@@ -52,7 +57,16 @@ public record WriteStep(
     }
 
     static Bound in(int flags) {
-      return (flags & SHORTEST.flag) != 0 ? SHORTEST : (flags & PRINTED.flag) != 0 ? PRINTED : NONE;
+      for (Bound bound : ALL) {
+        if ((flags & bound.flag) != 0) {
+          return bound;
+        }
+      }
+      return NONE;
+    }
+
+    boolean limits() {
+      return this == PRINTED || this == SHORTEST;
     }
   }
 
@@ -66,9 +80,16 @@ public record WriteStep(
         seal,
         mark,
         row.delete(),
-        row.edit().patch() ? Bound.SHORTEST : Bound.NONE,
+        row.edit().patch() ? Bound.UNLIMITED : Bound.NONE,
         !row.edit().condition().isEmpty(),
         line);
+  }
+
+  /** The same write as it is saved below feature level 3, unless its row is {@code unlimited}. */
+  public WriteStep limitedUnless(boolean unlimited) {
+    return unlimited || bound != Bound.UNLIMITED
+        ? this
+        : new WriteStep(seal, mark, deletes, Bound.SHORTEST, asWritten, line);
   }
 
   /** The same write under another number, or in other words. */

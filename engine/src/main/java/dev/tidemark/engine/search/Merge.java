@@ -117,7 +117,9 @@ public final class Merge {
       return answer(version, through, total, ids.hits(), ids.isCut());
     }
     List<Ranked> best = afterPromoted(query.isHybrid() ? fuse() : best(Merge::isOrdinary));
-    checkBytes(best);
+    if (query.wanted() > 1) { // Patches can make one row longer than a page.
+      checkBytes(best);
+    }
     int end = Math.min(best.size(), request.offset() + request.limit());
     List<Ranked> page = best.subList(Math.min(end, request.offset()), end);
     boolean more =

@@ -101,6 +101,7 @@ public final class TailRows {
     private int edits;
     private int patches;
     private long excess;
+    private boolean anyPatch;
 
     Gathered(int expectedBytes) {
       bytes = new ByteArrayOutputStream(expectedBytes);
@@ -111,6 +112,7 @@ public final class TailRows {
       bytes.write(body, start, end - start);
       bytes.write('\n');
       rows++;
+      anyPatch |= row.edit().patch();
       deletes += row.delete() ? 1 : 0;
       edits += row.edit().isNone() ? 0 : 1;
       patches += row.edit().readsRow() && !row.delete() && !LayerSizes.isColumnPatch(row) ? 1 : 0;
@@ -118,7 +120,7 @@ public final class TailRows {
 
     ShardLines of(int shard) {
       return new ShardLines(
-          shard, bytes.toByteArray(), rows, deletes, edits, patches, Math.max(0, excess));
+          shard, bytes.toByteArray(), rows, deletes, edits, patches, Math.max(0, excess), anyPatch);
     }
   }
 
@@ -195,7 +197,9 @@ public final class TailRows {
     }
     var steps = new ArrayList<WriteStep>(history.size());
     for (Line line : history) {
-      steps.add(new WriteStep(line.entry.change(), markOf(line), line.row, line.text()));
+      steps.add(
+          new WriteStep(line.entry.change(), markOf(line), line.row, line.text())
+              .limitedUnless(line.among.unlimitedRows()));
     }
     return WriteStep.pack(last.among.shard(), id, steps);
   }

@@ -114,7 +114,7 @@ public final class NodeProcess implements AutoCloseable {
             wire,
             directory,
             shell.traces,
-            new SmallWrites(wire.id(), shell.link, Engine.configured(), shell.traces));
+            new SmallWrites(wire.id(), shell.link, Engine.configured(), shell.traces, wire::level));
     var crashes = new CrashNews(wire, directory, engines);
     var isolation = new Isolation(wire, shell.link, directory);
     var local =

@@ -15,6 +15,7 @@ import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.TraceNotes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -32,9 +33,12 @@ public final class SmallWrites {
   private final CoordinatorLink link;
   private final Engine engine;
   private final String self;
+  private final IntSupplier level;
   private final TraceNotebook traces;
 
-  public SmallWrites(String self, CoordinatorLink link, Engine engine, TraceNotebook traces) {
+  public SmallWrites(
+      String self, CoordinatorLink link, Engine engine, TraceNotebook traces, IntSupplier level) {
+    this.level = level;
     this.self = self;
     this.traces = traces;
     this.link = link;
@@ -101,7 +105,8 @@ public final class SmallWrites {
     @Override
     public void check(CollectionSpec spec, Outcome<List<ShardLines>> outcome) {
       knownAt = TraceNotes.nowMicros();
-      Supplier<List<ShardLines>> check = () -> TailRows.check(engine, spec, body);
+      Supplier<List<ShardLines>> check =
+          () -> ShardLines.atLevel(level.getAsInt(), TailRows.check(engine, spec, body));
       Outcomes.report(
           () ->
               body.length > LIGHT_BYTES

@@ -17,6 +17,7 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -125,6 +126,7 @@ public final class Compaction {
             Math.min(cap / 2, MAX_SPANNING_BYTES))
         .withEdits(
             collection.state().current().hasEdits() || collection.state().tail().log().hasEdits())
+        .withUnlimitedRows(planner.catalog().level() >= FeatureLevels.THIRD)
         .keepingDeletes(planner.catalog().draftsNeedDeletesOf(collection.state()))
         .skipping(planner.catalog().uploadEpoch() - planner.catalog().ageOf(collection.name()));
   }
