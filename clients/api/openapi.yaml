@@ -1436,18 +1436,25 @@ components:
         query:
           description: |
             What a shopper typed, up to 64 words. The last may be unfinished, words may have typos,
-            and words are given up when too few rows have them all. Not with text.
+            and words are given up when no row has them all. Not with text.
 
             A typo adds, drops, changes or swaps a letter. A word of 4 characters may have one, and
             a word of 8 may have two, neither of them in the first letter. Numbers, sizes and codes
             with under three letters have none. The other forms of a word are English, unless its
             field's analyzer has a language. Stop words are treated as in `text`.
 
-            The search loosens until it has 10 rows. When it gives up words, each word past the
-            third asks for 10 more. These counts are exact, and are of the version's live rows
-            within `scope`, before filtering. If the filters leave none of those rows, it allows
-            typos and splitting for every word, then gives up words, and stops at the first step at
-            which a row passes. `ids` never loosens a query.
+            The matches are the rows of the first tier in which any row passes the filters. In the
+            first, a row has every word, or every model number, or four words, of which at most one
+            is an English stop word. A model number is a word that starts with a letter and has
+            three digits or more. A word without digits may be split in two, or have one typo after
+            its first letter. The second tier is the same with all typos. The third has half of the
+            words and the fourth any, both without typos in a first letter. `ids` never loosens a
+            query.
+
+            Under a sort that starts with a field, a query without a vector gives its closer matches
+            first: those with every word, then with typos, and then likewise those that lack words.
+
+            Until the cluster is at feature level 3, a query matches and scores as in release 0.6.0.
           type: string
           maxLength: 1024
         weights:
@@ -1464,9 +1471,8 @@ components:
             - {type: array, maxItems: 32, items: {$ref: '#/components/schemas/Boost'}}
         scope:
           description: >-
-            Filters that apply before a query loosens, as if there were no other rows. That holds
-            for the near rows of a hybrid search too. Scores still use the word counts of the whole
-            collection.
+            More filters, for what a shopper cannot change. They narrow the matches as `filter` does.
+            Scores still use the word counts of the whole collection.
           type: array
           maxItems: 64
           items: {$ref: '#/components/schemas/Filter'}
@@ -1686,13 +1692,14 @@ components:
         mostly share vectors, and all segments under `group_by`. A row that a graph misses is on no
         page, since all pages of a version are cut from one order.
 
-        Beside `query`, the near rows and the best 50 by words come first. Each scores 1 / (60 + its
-        place) among the best 50 by words, plus the same among the nearest 50 that pass the filters.
-        The query's other matches follow in their own order. Under a sort with `_score`, places by
-        words are counted in that order, and under any other sort all scores are 0. If the filters
-        leave no match, the words loosen further. If that finds nothing either, the cosine of the
-        nearest row that passes is rounded down to a tenth, and the passing rows that are at least
-        that near match.
+        Beside `query`, the rows that are within `min_similarity` are in the first tier too. The
+        nearest 50 of them and the best 50 by words come first. Each scores 1 / (60 + its place)
+        among the best 50 by words, plus the same among the nearest 50 that pass the filters. The
+        query's other matches follow in their own order, and then the other near rows. Under a sort
+        with `_score`, places by words are counted in that order, and under any other sort all
+        scores are 0. If no tier has a row, the cosine of the nearest row that passes is rounded
+        down to a tenth, and the passing rows that are at least that near match, but none under a
+        `min_similarity` that was given.
       type: object
       additionalProperties: false
       required: [field, values]
@@ -1708,13 +1715,13 @@ components:
           maximum: 10000
         min_similarity:
           description: >-
-            The least cosine at which a row matches by its vector. Without `query`, every row that
-            passes the filters is compared, so the count is exact.
+            The least cosine at which a row matches by its vector. Beside `query` it is 0.5 by
+            default. Every row that passes the filters is compared, so the count is exact.
           type: number
           minimum: -1
           maximum: 1
         nearest:
-          description: How many near rows a search with query adds to the matches of its words. 0 stands for 50.
+          description: How many of the nearest rows a search with query fuses with the best by words. 0 stands for 50.
           type: integer
           minimum: 0
           maximum: 1000
@@ -1774,8 +1781,7 @@ components:
             A query's scores use the version's summary of word counts, in which new words count as
             rare. That is rebuilt when an analyzer changes, the rows grow or shrink by a twentieth,
             or half are rewritten. In between, a write changes another row's score only by changing
-            which words that row is found to have, as when a tenth row with `cable` ends the search
-            for `table` as its typo.
+            the tier that the query ends at.
           type: number
         row: {type: object, additionalProperties: true}
         highlight:

@@ -8,8 +8,8 @@ import org.apache.lucene.store.DataOutput;
 
 /**
  * What one round of a query found out in some shards, from which {@link Loosening} decides on the
- * next. Its counts are exact, of the live rows in the scope, and ignore the search's filters and
- * ids.
+ * next. Its counts decide only for {@link CountedLoosening}. They are exact, of the live rows in
+ * the scope, and ignore the search's filters and ids.
  *
  * @param rows all the live rows, if it has {@code withWord}
  * @param withWord the rows that have each word, or nothing if these shards alone settle the query

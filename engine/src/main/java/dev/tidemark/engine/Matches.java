@@ -38,9 +38,19 @@ public record Matches(
   public static final int WITH_TYPOS = 1;
 
   /**
-   * A query that finds fewer rows than this goes on to the next level: see {@link Query#settles}.
+   * The rows that lack words and are in the first tiers all the same. From here on the levels come
+   * in pairs, without typos and with them, and each pair ends a tier.
    */
+  public static final int NEARLY_ALL = 2;
+
+  /** {@link CountedLoosening} goes on to the next level if it finds fewer rows than this. */
   public static final int ENOUGH_ROWS = 10;
+
+  /**
+   * A near row that lacks a hybrid search's words, and is not among the {@link #NEAREST}, is of the
+   * first level. Until it is fused, it scores this plus its cosine, and so follows all the others.
+   */
+  public static final float NEAR_ONLY_SCORE = -3;
 
   private static final int HIT_BYTES = 128;
 

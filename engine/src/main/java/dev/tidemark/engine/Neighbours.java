@@ -16,7 +16,8 @@ import org.apache.lucene.util.BytesRef;
 /**
  * The rows nearest to a hybrid search's vector, the nearest first.
  *
- * @param ofAll those among all rows. They match, whatever their words.
+ * @param ofAll those that are {@link Query#nearSimilarity near}, and so match whatever their words.
+ *     They are among those that pass, and for {@link CountedLoosening} among all rows.
  * @param passing those among the rows that pass the filters. They only shape the order.
  */
 public record Neighbours(List<Neighbour> ofAll, List<Neighbour> passing) {
@@ -47,13 +48,15 @@ public record Neighbours(List<Neighbour> ofAll, List<Neighbour> passing) {
   /** Those of several parts that are near enough, and among the nearest of them all. */
   static Neighbours nearestOf(List<Neighbours> parts, Query query) {
     return new Neighbours(
-        nearestOf(parts.stream().flatMap(part -> part.ofAll.stream()), query),
-        nearestOf(parts.stream().flatMap(part -> part.passing.stream()), query));
+        nearestOf(
+            parts.stream().flatMap(part -> part.ofAll.stream()), query.nearSimilarity(), query),
+        nearestOf(
+            parts.stream().flatMap(part -> part.passing.stream()), query.minSimilarity(), query));
   }
 
-  private static List<Neighbour> nearestOf(Stream<Neighbour> found, Query query) {
+  private static List<Neighbour> nearestOf(Stream<Neighbour> found, float least, Query query) {
     return found
-        .filter(each -> each.similarity >= query.minSimilarity())
+        .filter(each -> each.similarity >= least)
         .sorted(ORDER)
         .limit(query.fusedRows())
         .toList();

@@ -16,6 +16,9 @@ public record Ordering(List<Key> keys) {
   private static final byte PRESENT = 0;
   private static final byte MISSING = 1;
 
+  /** The first key's first byte also has the grade, as a multiple of this. */
+  private static final int GRADE = 2;
+
   /**
    * One sort key.
    *
@@ -82,6 +85,19 @@ public record Ordering(List<Key> keys) {
   }
 
   /**
+   * Moves a position behind all those of lower grades, in place. Each starts at grade 0, and only
+   * one with a key can have another.
+   */
+  public static byte[] graded(byte[] position, int grade) {
+    position[0] += (byte) (GRADE * grade);
+    return position;
+  }
+
+  public int gradeOf(byte[] position) {
+    return keys.isEmpty() ? 0 : Byte.toUnsignedInt(position[0]) / GRADE;
+  }
+
+  /**
    * The reverse of {@link #position}.
    *
    * @throws java.nio.BufferUnderflowException if it is cut short
@@ -90,7 +106,7 @@ public record Ordering(List<Key> keys) {
     var in = ByteBuffer.wrap(position);
     var values = new ArrayList<byte @Nullable []>(keys.size());
     for (Key key : keys) {
-      values.add(in.get() == PRESENT ? value(key, in) : null);
+      values.add(in.get() % GRADE == PRESENT ? value(key, in) : null);
     }
     return new Parts(values, Arrays.copyOfRange(position, in.position(), position.length));
   }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Query {
   private static final int USUAL_FUSED_ROWS = 50;
 
+  /** A hybrid search's {@code min_similarity}, unless it has one. */
+  private static final float USUAL_NEAR = 0.5f;
+
   /** {@link Loosening.Round#NEAREST_PASSING} rounds a similarity down to one part in this many. */
   private static final double SIMILARITY_STEPS = 10;
 
@@ -58,7 +61,8 @@ public final class Query {
     facets = eachOnce(request.facets(), facet -> new FacetPlan(facet, spec));
     stats = eachOnce(request.stats(), name -> Checks.field(spec, "stats", name));
     shards = loosens() ? spec.allShards() : shardsOf(spec, request.ids());
-    loosening = later != null ? later : firstRound();
+    boolean byTiers = cursor == null || CursorText.isByTiers(cursor);
+    loosening = later != null ? later : Loosening.first(isHybrid(), byTiers);
   }
 
   /** Where no row has a score, that key decides nothing and is left out. */
@@ -81,12 +85,6 @@ public final class Query {
     return new Ordering(keys);
   }
 
-  private Loosening firstRound() {
-    return isHybrid()
-        ? Loosening.startingAt(Loosening.Round.NEIGHBOURS, Neighbours.NONE)
-        : Loosening.NONE;
-  }
-
   /**
    * Checks a request. Its cursor, if any, must be one that {@link #merge} gave.
    *
@@ -99,6 +97,13 @@ public final class Query {
   /** The same search in a later round. */
   public Query loosened(Loosening next) {
     return new Query(spec, request, next, listsIds);
+  }
+
+  /** The same search from its start, by {@link CountedLoosening}. A cursor keeps its own rule. */
+  public Query ofFeatureLevel2() {
+    return ranksWords() && request.cursor() == null
+        ? loosened(Loosening.first(isHybrid(), false))
+        : this;
   }
 
   /** The same search by filter as an {@link IdListing}. */
@@ -128,7 +133,12 @@ public final class Query {
     return request;
   }
 
-  /** Whether it gives up words until enough rows match, among all rows and whatever its ids. */
+  /** Whether it is a {@code query}, or {@code text} with weights, and has words. */
+  public boolean ranksWords() {
+    return (request.query() != null || !request.weights().isEmpty()) && !words.isEmpty();
+  }
+
+  /** Whether it has {@link Loosening tiers}, among all rows and whatever its ids. */
   public boolean loosens() {
     return request.query() != null && !words.isEmpty();
   }
@@ -176,8 +186,18 @@ public final class Query {
   }
 
   /**
-   * How many near rows a hybrid search has, and how many of the best by words it fuses them with.
+   * Whether closer matches come first though it is sorted by a field. Otherwise the cheapest shirt
+   * would be a skirt.
    */
+  public boolean sortsWithinLevels() {
+    return loosening.byTiers()
+        && loosens()
+        && !isHybrid()
+        && !ordering.keys().isEmpty()
+        && ordering.scoreKey() != 0;
+  }
+
+  /** How many of the nearest rows a hybrid search fuses, with as many of the best by words. */
   public int fusedRows() {
     return vector().nearest() == 0 ? USUAL_FUSED_ROWS : vector().nearest();
   }
@@ -186,6 +206,12 @@ public final class Query {
   public float minSimilarity() {
     Double least = vector().minSimilarity();
     return least == null || least == -1 ? Float.NEGATIVE_INFINITY : least.floatValue();
+  }
+
+  /** The least cosine at which a row matches by its vector. */
+  public float nearSimilarity() {
+    boolean usual = isHybrid() && loosening.byTiers() && vector().minSimilarity() == null;
+    return usual ? USUAL_NEAR : minSimilarity();
   }
 
   /** The search by vector alone that finds one list of a hybrid search's {@link Neighbours}. */
@@ -237,7 +263,8 @@ public final class Query {
     return fuses() && request.groupBy() != null ? fusedRows() : 0;
   }
 
-  private boolean fuses() {
+  /** Whether it is a hybrid search whose hits need their scores. */
+  public boolean fuses() {
     return isHybrid() && ordering.scoreKey() >= 0 && request.limit() > 0;
   }
 
@@ -245,18 +272,12 @@ public final class Query {
    * Whether a query stops at a level, given the sums up to it. What holds for some shards holds for
    * all, so a part may leave out the levels after the one that settles it alone.
    *
-   * <p>Ids have no say, and filters none while they leave a row. Otherwise a shopper who chose a
-   * brand with 3 matches would be shown 10 ({@code QuerySearchTest}).
-   *
-   * <p>The more words there are, the less it says that a row lacks some. So a long query that gives
-   * up words takes in more rows, and leaves the choice to their scores.
+   * <p>Ids have no say. Otherwise a search that only narrows another would bring new rows.
    */
   public boolean settles(int level, long unfiltered, boolean anyPasses) {
-    if (loosening.seeksPassingRow()) {
-      return anyPasses;
-    }
-    int pages = level <= Matches.WITH_TYPOS ? 1 : Math.max(1, words.size() - 2);
-    return unfiltered >= (long) Matches.ENOUGH_ROWS * pages;
+    return loosening.byTiers()
+        ? anyPasses && level > Matches.NEARLY_ALL && (level - Matches.NEARLY_ALL) % 2 == 1
+        : CountedLoosening.settles(loosening, words.size(), level, unfiltered, anyPasses);
   }
 
   public Ordering ordering() {
@@ -285,7 +306,7 @@ public final class Query {
    */
   public SearchResponse merge(long version, long through, List<Partial> partials) {
     if (loosens() && !next(partials).equals(loosening)) {
-      throw new IllegalStateException("the query has too few matches, and was not loosened");
+      throw new IllegalStateException("the query called for another round");
     }
     return new Merge(this, partials).answer(version, through);
   }

@@ -19,6 +19,7 @@ import dev.tidemark.engine.search.SearchSteps;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -221,6 +222,8 @@ class EveryKeyTest extends ShelfTest {
       assertThat(all)
           .isSubsetOf(
               idsOf(model.search(plain.toBuilder().groupBy(null).facets(null).build()).all()));
+    } else if (loosens && request.vector() == null && !request.sort().getFirst().byId()) {
+      assertThat(all).isEqualTo(closerFirst(request, plain));
     } else {
       assertThat(all).isEqualTo(idsOf(expected.all()));
     }
@@ -254,12 +257,34 @@ class EveryKeyTest extends ShelfTest {
     }
   }
 
+  /** The hits of a query that is sorted by fields. */
+  private List<String> closerFirst(SearchRequest request, SearchRequest plain) {
+    Map<String, Row> scoped = inScope(request);
+    QueryModel words = QueryModel.of(request, scoped.values(), false);
+    var groups = new HashSet<Object>();
+    return idsOf(model.search(plain.toBuilder().groupBy(null).facets(null).build()).all()).stream()
+        .sorted(
+            Comparator.comparingInt(id -> request.promote().contains(id) ? -1 : words.levelOf(id)))
+        .filter(
+            id ->
+                request.groupBy() == null
+                    || QueryModel.valuesOf(scoped.get(id), "brand").stream()
+                        .sorted()
+                        .findFirst()
+                        .map(groups::add)
+                        .orElse(true))
+        .toList();
+  }
+
+  private Map<String, Row> inScope(SearchRequest request) {
+    return model.rows().stream()
+        .filter(row -> Model.passes(row, Filter.allOf(request.scope())))
+        .collect(toMap(Row::id, row -> row));
+  }
+
   /** The same search, with the ids that the models match in place of its query. */
   private SearchRequest asLookUp(SearchRequest request) {
-    Map<String, Row> scoped =
-        model.rows().stream()
-            .filter(row -> Model.passes(row, Filter.allOf(request.scope())))
-            .collect(toMap(Row::id, row -> row));
+    Map<String, Row> scoped = inScope(request);
     HybridModel hybrid = request.vector() == null ? null : new HybridModel(request, scoped);
     var ids = new ArrayList<String>(hybrid == null ? List.of() : hybrid.near());
     ids.addAll(QueryModel.of(request, scoped.values(), !ids.isEmpty()).passing().keySet());

@@ -102,7 +102,9 @@ class FormatSamplesTest extends ShelfTest {
 
   private void checkAnswers() {
     assertThat(find("oak")).containsExactly("lamp", "table");
-    assertThat(ids(SearchRequest.builder().query("oaks tab"))).containsExactly("table", "lamp");
+    assertThat(ids(SearchRequest.builder().query("oaks tab"))).containsExactly("table");
+    assertThat(ids(SearchRequest.builder().query("oaks tab zzzz zzz zz")))
+        .containsExactlyInAnyOrder("table", "lamp");
     assertThat(find("")).containsExactly("chair", "lamp", "table");
     assertThat(ids(SearchRequest.builder().filter(List.of(Filter.gt("price", 10)))))
         .containsExactly("chair", "table");

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The vector's side of a hybrid search, the slow and obvious way. */
@@ -16,16 +17,17 @@ final class HybridModel {
   private final Map<String, Row> rows;
   private final int most;
 
-  /** All the rows that are near enough, the nearest first. */
-  private final List<String> all;
+  /** The rows that pass the filters and {@code min_similarity}, the nearest first. */
+  private final List<String> passing;
 
   HybridModel(SearchRequest request, Map<String, Row> rows) {
     this.request = request;
     this.rows = rows;
     most = request.vector().nearest() == 0 ? 50 : request.vector().nearest();
     Double least = request.vector().minSimilarity();
-    all =
+    passing =
         rows.keySet().stream()
+            .filter(id -> Model.passesFilters(rows.get(id), request))
             .filter(id -> rows.get(id).values().containsKey("look"))
             .filter(id -> least == null || cosine(id) >= least.floatValue())
             .sorted()
@@ -35,12 +37,12 @@ final class HybridModel {
 
   /** The rows that match by their vectors and pass the filters. */
   List<String> near() {
-    return all.stream().limit(most).filter(this::passes).toList();
+    float least = Objects.requireNonNullElse(request.vector().minSimilarity(), 0.5).floatValue();
+    return passing.stream().filter(id -> cosine(id) >= least).toList();
   }
 
   /** The rows that match if the filters leave no other. */
   List<String> lastResort() {
-    List<String> passing = all.stream().filter(this::passes).toList();
     if (passing.isEmpty()) {
       return passing;
     }
@@ -50,22 +52,18 @@ final class HybridModel {
   }
 
   Stream<String> fused(List<String> byWords, List<String> near) {
-    List<String> byVector = all.stream().filter(this::passes).limit(most).toList();
+    List<String> byVector = passing.stream().limit(most).toList();
     List<String> best = byWords.stream().limit(most).toList();
     var scores = new HashMap<String, Float>();
-    Stream.concat(best.stream(), near.stream())
+    Stream.concat(best.stream(), near.stream().filter(byVector::contains))
         .forEach(id -> scores.put(id, scoreIn(best, id) + scoreIn(byVector, id)));
     Stream<String> first =
         scores.keySet().stream().sorted().sorted(Comparator.comparingDouble(id -> -scores.get(id)));
-    return Stream.concat(first, byWords.stream()).distinct();
+    return Stream.of(first, byWords.stream(), near.stream()).flatMap(ids -> ids).distinct();
   }
 
   private static float scoreIn(List<String> side, String id) {
     return side.contains(id) ? 1f / (61 + side.indexOf(id)) : 0;
-  }
-
-  private boolean passes(String id) {
-    return Model.passesFilters(rows.get(id), request);
   }
 
   private float cosine(String id) {

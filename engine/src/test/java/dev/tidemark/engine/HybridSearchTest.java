@@ -31,13 +31,13 @@ class HybridSearchTest extends ShelfTest {
 
   @Test
   void pagesShowWhatOneLongPageDoes() {
-    seal(300, "tent", "camping", 0.5);
-    seal(300, "shelter", "camping", 0.5);
+    seal(300, "tent", "camping", 0.48);
+    seal(300, "shelter", "camping", 0.48);
     var walked = new ArrayList<Hit>();
-    for (int offset = 0; offset < 360; offset += 24) {
+    for (int offset = 0; offset < 624; offset += 24) {
       walked.addAll(search(tents().offset(offset).limit(24)).hits());
     }
-    SearchResponse whole = search(tents().limit(360));
+    SearchResponse whole = search(tents().limit(624));
     assertThat(walked).hasSize((int) whole.total()).isEqualTo(whole.hits());
   }
 
@@ -55,12 +55,13 @@ class HybridSearchTest extends ShelfTest {
   }
 
   @Test
-  void minSimilarityKeepsOutTheNearestThatAreFar() {
+  void minSimilaritySaysWhichRowsAreNear() {
     seal(3, "tent", "camping", 0.2);
     seal(5, "shelter", "garden", 0.9);
     seal(200, "kettle", "kitchen", 0.1);
-    assertThat(search(tents()).total()).isEqualTo(50);
-    assertThat(search(tents().vector(TENTS.withNearest(20))).total()).isEqualTo(20);
+    assertThat(search(tents()).total()).isEqualTo(8);
+    assertThat(search(tents().vector(TENTS.withNearest(2))).total()).isEqualTo(8);
+    assertThat(search(tents().vector(TENTS.withMinSimilarity(0.05))).total()).isEqualTo(208);
     SearchRequest.Builder close = tents().vector(TENTS.withMinSimilarity(0.5));
     assertThat(search(close).total()).isEqualTo(8);
     assertThat(search(close.query(null)).total()).isEqualTo(5);
@@ -129,10 +130,10 @@ class HybridSearchTest extends ShelfTest {
   }
 
   @Test
-  void aCosineOfSevenTenthsIsNotRoundedDownToSix() {
+  void aCosineOfOneTenthIsNotRoundedDownToNone() {
     seal(100, "tent", "south", 0.9);
-    seal(5, "kettle", "north", 0.62);
-    shelf.seal(rows("{'id': 'a', 'brand': 'north', 'look': [7, 7, 1, 1]}"));
+    seal(5, "kettle", "north", 0.02);
+    shelf.seal(rows("{'id': 'a', 'brand': 'north', 'look': [1, 7, 7, 1]}"));
     assertThat(search(tents().filter(List.of(Filter.eq("brand", "north")))).total()).isOne();
   }
 

@@ -54,8 +54,7 @@ class LargeVocabularyTest extends ShelfTest {
   @Test
   void anUnfinishedWordMatchesWhatTheModelSays() throws IOException {
     Slice slice = load();
-    for (String typed :
-        List.of("b", "t", "to", "bri", "bata", "tortas", "mi b", "a st", "l bo t")) {
+    for (String typed : List.of("b", "t", "to", "bri", "bata", "torta", "mi b", "a st", "l bo t")) {
       SearchRequest request = SearchRequest.builder().query(typed).limit(1000).build();
       Map<String, Integer> ranks = QueryModel.of(request, rows.values(), false).ranks();
       SearchResponse answer = shelf.search(slice, request);

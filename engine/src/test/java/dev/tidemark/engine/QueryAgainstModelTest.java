@@ -183,13 +183,20 @@ class QueryAgainstModelTest {
     assertThat(all.stream().map(Hit::id).toList())
         .as("%s", request)
         .isEqualTo(leaders(request, ungrouped.stream().map(Hit::id)));
-    Comparator<Hit> byBrand = Comparator.comparing(hit -> lowestBrand(hit.id()).orElse("~"));
-    assertThat(all)
+    // Closer matches come first, and a score does not say how close those that lack words are.
+    Comparator<Hit> byLevel =
+        Comparator.comparingInt(
+            hit -> request.vector() == null ? -Math.min(2, (int) hit.score()) : 0);
+    assertThat(all).isSortedAccordingTo(byLevel);
+    assertThat(all.stream().filter(hit -> request.vector() != null || hit.score() >= 1).toList())
         .isSortedAccordingTo(
-            byBrand.thenComparingDouble(hit -> -hit.score()).thenComparing(Hit::id));
+            byLevel
+                .thenComparing(hit -> lowestBrand(hit.id()).orElse("~"))
+                .thenComparingDouble(hit -> -hit.score())
+                .thenComparing(Hit::id));
     if (request.vector() == null) {
-      assertThat(Set.copyOf(all))
-          .isEqualTo(Set.copyOf(search.apply(unpaged.sort(null).build()).hits()));
+      SearchRequest byScore = unpaged.sort(null).groupBy(null).facets(null).build();
+      assertThat(Set.copyOf(ungrouped)).isEqualTo(Set.copyOf(search.apply(byScore).hits()));
     }
   }
 

@@ -2,9 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,55 +15,49 @@ import org.tartarus.snowball.ext.EnglishStemmer;
 final class QueryModel {
   private record Graded(Row row, int level, int rank) {}
 
+  /** Which typos count in each round. */
+  private enum Typos {
+    LIKELY,
+    ALL,
+    NOT_IN_FIRST_LETTER
+  }
+
   private final SearchRequest request;
-  private final Collection<Row> rows;
+  private final Typos typos;
   private final Map<List<Object>, Integer> known = new HashMap<>();
 
-  /** By word: the rows that have it without typos, or all rows if enough have every word. */
-  private final long[] spelt;
-
-  /** By word, with the typos that it may have. */
-  private final float[] rarities;
-
-  /** Whether it guesses at every word, and stops at the first level with a row that passes. */
-  private final boolean further;
+  /** The rows of the first tier in which any passes the filters. It is never shown the others. */
+  private final List<Graded> matches;
 
   /** {@code nearRowPasses} if a hybrid search has a match without its words. */
   static QueryModel of(SearchRequest request, Collection<Row> rows, boolean nearRowPasses) {
-    var usual = new QueryModel(request, rows, false);
-    return (request.filter().isEmpty()
-                && request.phrases().isEmpty()
-                && request.without().isEmpty())
-            || nearRowPasses
-            || !usual.passing().isEmpty()
-        ? usual
-        : new QueryModel(request, rows, true);
+    List<Row> passing = rows.stream().filter(row -> Model.passesFilters(row, request)).toList();
+    QueryModel model = new QueryModel(request, passing, Typos.LIKELY);
+    for (Typos more : List.of(Typos.ALL, Typos.NOT_IN_FIRST_LETTER)) {
+      model =
+          nearRowPasses || !model.matches.isEmpty()
+              ? model
+              : new QueryModel(request, passing, more);
+    }
+    return model;
   }
 
-  private QueryModel(SearchRequest request, Collection<Row> rows, boolean further) {
-    this.further = further;
+  private QueryModel(SearchRequest request, List<Row> passing, Typos typos) {
     this.request = request;
-    this.rows = rows;
-    spelt = new long[words().size()];
-    Arrays.fill(spelt, further ? 0 : Long.MAX_VALUE);
-    if (!further
-        && rows.stream().filter(row -> IntStream.of(closest(row)).allMatch(c -> c > 0)).count()
-            < 10) {
-      Arrays.setAll(spelt, this::rowsWith);
-    }
-    rarities = new float[spelt.length];
-    for (int word = 0; word < spelt.length; word++) {
-      long some = Math.max(1, rowsWith(word));
-      rarities[word] = (float) Math.log(1 + (rows.size() - some + 0.5) / (some + 0.5));
-    }
+    this.typos = typos;
+    List<Graded> all = passing.stream().map(this::grade).filter(Objects::nonNull).toList();
+    int first = all.stream().mapToInt(Graded::level).min().orElse(0);
+    int last = typos == Typos.NOT_IN_FIRST_LETTER ? Math.max(3, first | 1) : 3;
+    matches = all.stream().filter(each -> each.level <= last).toList();
   }
 
   SearchRequest request() {
     return request;
   }
 
-  private long rowsWith(int word) {
-    return rows.stream().filter(row -> closest(row, word) > 0).count();
+  /** A match's place under a sort by fields, where the closer ones come first. */
+  int levelOf(String id) {
+    return matches.stream().filter(each -> each.row.id().equals(id)).findAny().orElseThrow().level;
   }
 
   /** The matches, each with the whole part of its score. */
@@ -77,30 +69,14 @@ final class QueryModel {
 
   /** The same, whatever the ids. */
   Map<String, Integer> passing() {
-    List<Graded> all =
-        rows.stream()
-            .map(this::grade)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparingInt(Graded::level))
-            .toList();
     var settled = new HashMap<String, Integer>();
-    for (int i = 0; i < all.size(); i++) {
-      Graded each = all.get(i);
-      int before = i == 0 ? 0 : all.get(i - 1).level;
-      int enough = before < 2 ? 10 : 10 * Math.max(1, words().size() - 2);
-      if ((further ? !settled.isEmpty() : i >= enough) && each.level > before) {
-        break;
-      }
-      if (Model.passesFilters(each.row, request)) {
-        settled.put(each.row.id(), each.rank);
-      }
-    }
+    matches.forEach(each -> settled.put(each.row.id(), each.rank));
     return settled;
   }
 
   /** 3 as typed, 2 in another form or finished, 1 with typos, and 0 not at all. */
   int closeness(int place, String term) {
-    return known.computeIfAbsent(List.of(place, spelt[place], term), _ -> compare(place, term));
+    return known.computeIfAbsent(List.of(place, term), _ -> compare(place, term));
   }
 
   private int compare(int place, String term) {
@@ -113,20 +89,18 @@ final class QueryModel {
         || (word.length() > 2 && stem(term).equals(stem(word)))) {
       return 2;
     }
-    if (spelt[place] >= 10) {
+    if (typos != Typos.ALL && term.charAt(0) != word.charAt(0)) {
       return 0;
     }
-    int shortest = unfinished && word.length() >= 5 ? 0 : term.length();
+    int shortest = typos != Typos.LIKELY && unfinished && word.length() >= 5 ? 0 : term.length();
     boolean one =
         word.length() >= 4
             && IntStream.rangeClosed(shortest, term.length())
                 .anyMatch(end -> edits(word, term.substring(0, end)) <= 1);
-    List<String> forms =
-        spelt[place] > 0
-            ? List.of()
-            : otherNumber(word).filter(form -> form.length() >= 4).toList();
+    List<String> forms = otherNumber(word).filter(form -> form.length() >= 4).toList();
     boolean two =
-        word.length() >= 8
+        typos != Typos.LIKELY
+            && word.length() >= 8
             && term.charAt(0) == word.charAt(0)
             && Stream.concat(Stream.of(word), forms.stream())
                 .anyMatch(form -> edits(form.substring(1), term.substring(1)) <= 2);
@@ -152,20 +126,16 @@ final class QueryModel {
   }
 
   private int[] closest(Row row) {
-    return IntStream.range(0, spelt.length).map(word -> closest(row, word)).toArray();
+    return IntStream.range(0, words().size()).map(word -> closest(row, word)).toArray();
   }
 
   private Graded grade(Row row) {
     int[] closest = closest(row);
-    float all = 0;
-    float lacking = 0;
-    for (int word = 0; word < closest.length; word++) {
-      all += rarities[word];
-      lacking += closest[word] == 0 ? rarities[word] : 0;
-    }
+    long had = IntStream.of(closest).filter(each -> each > 0).count();
     int rank = IntStream.of(closest).min().orElseThrow();
-    int level = rank >= 2 ? 0 : rank == 1 ? 1 : 2 + Math.min(7, (int) (8 * lacking / all));
-    return IntStream.of(closest).sum() == 0 ? null : new Graded(row, level, rank);
+    int tier = rank > 0 ? 0 : had >= 4 ? 2 : 2 * had >= closest.length ? 4 : 6;
+    int level = tier + (IntStream.of(closest).anyMatch(each -> each == 1) ? 1 : 0);
+    return had == 0 ? null : new Graded(row, level, rank);
   }
 
   static List<?> valuesOf(Row row, String field) {

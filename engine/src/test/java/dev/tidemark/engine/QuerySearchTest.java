@@ -8,7 +8,6 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.SearchResponse.Matched;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
@@ -139,16 +138,16 @@ class QuerySearchTest extends ShelfTest {
   void closerMatchesComeFirstHoweverPopularTheOthers() {
     shelf.seal(
         rows(
-            "{'id':'some','title':'oak oak','rev':9000000}",
-            "{'id':'typo','title':'oak cable','rev':90000}",
-            "{'id':'start','title':'oak tablet','rev':900}",
-            "{'id':'exact','title':'a long oak table with many other words'}"));
-    assertThat(ids("{'query':'oak table','boost':{'field':'rev','weight':50}}"))
+            "{'id':'some','title':'kx450 oak oak','rev':9000000}",
+            "{'id':'typo','title':'kx450 oak tabel','rev':90000}",
+            "{'id':'start','title':'kx450 oak tablet','rev':900}",
+            "{'id':'exact','title':'a long kx450 oak table with many other words'}"));
+    assertThat(ids("{'query':'kx450 oak table','boost':{'field':'rev','weight':50}}"))
         .containsExactly("exact", "start", "typo", "some");
   }
 
   @Test
-  void enoughGoodMatchesKeepOutTheLooseOnes() throws IOException {
+  void goodMatchesKeepOutTheLooseOnes() throws IOException {
     seal(12, "'title':'oak table'");
     seal(30, "'title':'oak cable'");
     shelf.summarize();
@@ -182,7 +181,7 @@ class QuerySearchTest extends ShelfTest {
   @CsvSource({
     "grey wool blanket, gray wool blanket, WITH_TYPOS",
     "green linen napkin, linen napkin, SOME_WORDS",
-    "doormat, door mat, ALL_WORDS"
+    "doormat, door mat, WITH_TYPOS"
   })
   void anotherBrandsCloserRowsDoNotEmptyASearch(String typed, String title, Matched matched) {
     seal(3, "'title':'%s','brand':'north','rev':1".formatted(title));
@@ -200,7 +199,6 @@ class QuerySearchTest extends ShelfTest {
   }
 
   @Test
-  @KnownBug(id = "FIND-13", fails = "north's matches", limit = "search.md#query")
   void norDoTheyNarrowIt() {
     seal(1, "'title':'grey rug','brand':'north'");
     seal(14, "'title':'gray rug','brand':'north'");
@@ -336,7 +334,7 @@ class QuerySearchTest extends ShelfTest {
             "{'id':'tooth','title':'Mint toothpaste'}"));
     shelf.summarize();
     assertThat(ids("{'query':'icecream'}")).containsExactly("ice");
-    assertThat(ids("{'query':'tooth paste'}")).containsExactly("tooth", "tomato");
+    assertThat(ids("{'query':'tooth paste'}")).containsExactly("tooth");
   }
 
   @Test

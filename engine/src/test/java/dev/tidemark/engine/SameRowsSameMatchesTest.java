@@ -80,13 +80,13 @@ class SameRowsSameMatchesTest extends ShelfTest {
   void aCompactionChangesNoMatches() throws IOException {
     seal("{'id':'t%d','title':'oak table'}", 20);
     seal("{'id':'c%d','title':'usb cable'}", 20);
-    seal("{'id':'c%d','_delete':true}", 17);
+    seal("{'id':'c%d','_delete':true}", 20);
     SearchRequest cable = SearchRequest.builder().query("cable ").build();
     shelf.summarize();
-    assertThat(shelf.search(shelf.slice(), cable).total()).as("before").isEqualTo(23);
+    assertThat(shelf.search(shelf.slice(), cable).total()).as("before").isEqualTo(20);
     shelf.compact(_ -> true, shelf.spec().allShards(), true);
     shelf.summarize();
-    assertThat(shelf.search(shelf.slice(), cable).total()).as("after").isEqualTo(23);
+    assertThat(shelf.search(shelf.slice(), cable).total()).as("after").isEqualTo(20);
   }
 
   @Test

@@ -54,7 +54,7 @@ final class ShopSamples {
   }
 
   SearchRequest search() {
-    String query = words(4, 3);
+    String query = words(random.nextInt(4) == 0 ? 7 : 4, 3);
     query = query.substring(0, query.length() - random.nextInt(2)).strip();
     var search =
         SearchRequest.builder()

@@ -81,7 +81,7 @@ final class SearchCommand extends ClientCommand {
   @Option(
       names = "--scope",
       paramLabel = "FILTER",
-      description = "As --filter, but before a query loosens.")
+      description = "As --filter, for what a shopper cannot change.")
   List<String> scope = new ArrayList<>();
 
   @Option(
@@ -93,7 +93,8 @@ final class SearchCommand extends ClientCommand {
   @Option(
       names = "--nearest",
       paramLabel = "N",
-      description = "For that vector with a query: how many near rows match. Default: 50.")
+      description =
+          "For that vector with a query: how many of the nearest come first. Default: 50.")
   @Nullable Integer nearest;
 
   @Option(

@@ -27,7 +27,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param ids if given, only these rows can match
  * @param cursor from the previous page of the same search
  * @param pin whether every page is to be read at the first page's version
- * @param scope filters that apply before a query loosens, as if there were no other rows
+ * @param scope more filters, for what a shopper cannot change
  * @param phrases each has words that must occur together and in order
  * @param without words, or phrases, that must not occur
  * @param promote ids that come first, in this order, if they pass the scope and filters

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * Asks for the rows nearest to {@code values} by cosine similarity, among those that match.
  *
  * @param candidates how many neighbours each index search keeps, or 0 to let the engine choose
- * @param minSimilarity the least cosine at which a row is near, or null for any
- * @param nearest how many near rows a hybrid search adds to the matches of its words, or 0 for 50
+ * @param minSimilarity the least cosine at which a row is near, or null for any, or in a hybrid
+ *     search for 0.5
+ * @param nearest how many of the nearest rows a hybrid search fuses with the best by words, or 0
+ *     for 50
  */
 @SuppressWarnings("ArrayRecordComponent") // Boxed floats would cost more than the search.
 public record VectorQuery(

@@ -33,24 +33,29 @@ public final class Typos {
   final State start;
   final byte[] utf8;
 
-  private Typos(String word, boolean twoEdits, boolean unfinished) {
+  private Typos(String word, boolean twoEdits, boolean unfinished, boolean keepsFirst) {
     this.letters = word.codePoints().map(Typos::packed).toArray();
     this.utf8 = word.getBytes(StandardCharsets.UTF_8);
     this.twoEdits = twoEdits;
     this.unfinished = unfinished;
-    editable = twoEdits ? ~1L : ~0L;
+    editable = keepsFirst ? ~1L : ~0L;
     whole = 1L << letters.length;
-    start = twoEdits ? new State(1, 1, 1, 0, 0) : new State(1, 0b11, 0, 0, 0);
+    start = new State(1, keepsFirst ? 1 : 0b11, twoEdits ? 1 : 0, 0, 0);
   }
 
   /** One edit anywhere. An unfinished word is compared with the start of each term. */
   public static Typos one(String word, boolean unfinished) {
-    return new Typos(word, false, unfinished);
+    return new Typos(word, false, unfinished, false);
+  }
+
+  /** The same after the first letter, which few people get wrong. */
+  public static Typos later(String word, boolean unfinished) {
+    return new Typos(word, false, unfinished, true);
   }
 
   /** Two edits after the first letter. Editing that too would have a scan read most terms. */
   public static Typos two(String word) {
-    return new Typos(word, true, false);
+    return new Typos(word, true, false, true);
   }
 
   /** The state after one more letter, which is given as in {@link #letters}. */

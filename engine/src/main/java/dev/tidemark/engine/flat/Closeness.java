@@ -22,7 +22,7 @@ enum Closeness {
     return this == ONE_TYPO || this == TWO_TYPOS;
   }
 
-  /** Whether it is sought only for a word that few rows have. */
+  /** Whether it counts only in a row that lacks the word otherwise. */
   boolean isGuess() {
     return this == HALVES || isTypo();
   }

@@ -54,6 +54,7 @@ final class Collector {
   /** Whether groups, cosines or promoted rows need every match put through {@link #block}. */
   private final boolean readsEachMatch;
 
+  private boolean dropsFarRows;
   private FixedBitSet marks = new FixedBitSet(1);
   private boolean anyPasses;
   private long passed;
@@ -75,9 +76,9 @@ final class Collector {
         groupBy == null
             ? null
             : new GroupCounter(RowsObject.placeOf(query.spec(), groupBy), context.heap);
-    top = new TopHits(context, query.wanted(), groupBy != null);
-    ungrouped =
-        query.wantedUngrouped() == 0 ? null : new TopHits(context, query.wantedUngrouped(), false);
+    top = new TopHits(context, level, query.wanted(), groupBy != null);
+    int wanted = query.wantedUngrouped();
+    ungrouped = wanted == 0 ? null : new TopHits(context, level, wanted, false);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
     readsEachMatch =
@@ -88,8 +89,22 @@ final class Collector {
       nearest = null;
     } else {
       nearest = query.ordering().isByScoreAlone() ? new NearestRows(context, vector, top) : null;
-      require(RowFilter.of(Filter.exists(vector.field(), true), query.spec()));
+      requireVector();
     }
+    dropsFarRows = query.comparesEveryVector();
+  }
+
+  /** For the rows that match a hybrid search by their vectors alone. */
+  static Collector ofNearRows(SearchContext context) {
+    var collector = new Collector(context, Matches.ALL_WORDS);
+    collector.requireVector();
+    collector.dropsFarRows = true;
+    return collector;
+  }
+
+  private void requireVector() {
+    String field = Objects.requireNonNull(query.request().vector()).field();
+    require(RowFilter.of(Filter.exists(field, true), query.spec()));
   }
 
   /** Starts on a segment, unless it has already. */
@@ -264,12 +279,13 @@ final class Collector {
 
     void flush() throws IOException {
       filter();
+      if (dropsFarRows && block.size > 0) {
+        nearEnough = nearEnough == null ? SimilarityFilter.of(query, segment) : nearEnough;
+        nearEnough.apply(block);
+      }
       anyPasses |= block.size > 0;
       if (named != null) {
         block.keep(named, true);
-      }
-      if (block.size > 0) {
-        dropFarRows();
       }
       if (block.size == 0) {
         return;
@@ -293,13 +309,6 @@ final class Collector {
         block.drop(promotedRows);
         count();
         rank();
-      }
-    }
-
-    private void dropFarRows() throws IOException {
-      nearEnough = nearEnough == null ? SimilarityFilter.of(query, segment) : nearEnough;
-      if (nearEnough != null) {
-        nearEnough.apply(block);
       }
     }
 

@@ -36,7 +36,7 @@ record Completions(byte[] start, boolean skipsCodes) {
     TermRun run = TermRun.all(table).narrowedTo(start, table);
     long most = least;
     for (int t = run.from(); t < run.to(); t++) {
-      if (table.count(t) > most && !(skipsCodes && lettersOfCode(table, t, start.length) > 0)) {
+      if (table.exceeds(t, most) && !(skipsCodes && lettersOfCode(table, t, start.length) > 0)) {
         most = table.count(t);
       }
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Neighbours.Neighbour;
 import dev.tidemark.engine.ShardHash;
@@ -7,21 +8,37 @@ import dev.tidemark.model.ShardSet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the rows that a hybrid search's first round found to be nearest, by their ids. */
+/**
+ * Collects a hybrid search's near rows. Its first round found the nearest, which are fused with the
+ * best by words. The rest are found by comparing every row that passes the filters: a graph misses
+ * other rows under each filter, and a facet's count would not hold.
+ */
 final class NearMatches {
-  final Collector collector;
+  /** The rows of the present segment that match otherwise. */
+  final BitSet taken = new BitSet();
+
   private final SearchContext context;
+  private final Collector collector;
+
+  /** Null in a round whose tier has no near rows. */
+  private final @Nullable Collector rest;
 
   NearMatches(SearchContext context) {
     this.context = context;
     collector = new Collector(context, Matches.NEAREST);
+    Loosening loosening = context.query.loosening();
+    boolean hasRest = loosening.byTiers() && loosening.round() == Loosening.Round.ALL_WORDS;
+    rest = hasRest ? Collector.ofNearRows(context) : null;
   }
 
-  /** Returns those of a segment, in order. {@code named} is as for {@link Collector#enter}. */
+  /**
+   * Returns the nearest of a segment, in order. {@code named} is as for {@link Collector#enter}.
+   */
   int[] visit(OpenSegment segment, ShardSet shards, BitSet dead, int @Nullable [] named)
       throws IOException {
     var similarities = new TreeMap<Integer, Float>();
@@ -41,6 +58,34 @@ final class NearMatches {
       }
     }
     collector.leave();
+    taken.clear();
+    similarities.keySet().forEach(taken::set);
     return similarities.keySet().stream().mapToInt(row -> row).toArray();
+  }
+
+  /** Collects the other near rows of the segment that was last visited, unless they are taken. */
+  void visitRest(OpenSegment segment, ShardSet shards, BitSet dead, int @Nullable [] named)
+      throws IOException {
+    if (rest == null) {
+      return;
+    }
+    taken.or(dead);
+    rest.enter(segment, taken, named, null);
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      int end = segment.rows.start(shard + 1);
+      for (int row = segment.rows.start(shard); row < end; rest.flush()) {
+        context.checkDeadline();
+        row = rest.block.addRange(row, end);
+      }
+    }
+    rest.leave();
+  }
+
+  boolean anyPasses() {
+    return collector.anyPasses() || (rest != null && rest.anyPasses());
+  }
+
+  List<Matches> finish() {
+    return rest == null ? List.of(collector.finish()) : List.of(collector.finish(), rest.finish());
   }
 }

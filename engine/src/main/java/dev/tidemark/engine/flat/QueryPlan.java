@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.CountedLoosening;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.flat.SearchedFields.Searched;
@@ -12,13 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query asks of the segments that have one combination of analyzers, and how it grades a row
  * by the words that it has.
  */
 final class QueryPlan {
-  /** Words are given up in this many steps, each an equal share of the query's rarity. */
+  /** {@link CountedLoosening} gives words up in steps, each this share of the query's rarity. */
   private static final int STEPS = 8;
 
   static final int LEVELS = Matches.WITH_TYPOS + 1 + STEPS;
@@ -58,7 +60,10 @@ final class QueryPlan {
 
   private final float allRarity;
 
-  /** By word, as the census has it. These make levels. */
+  /** Null for {@link CountedLoosening}. */
+  private final @Nullable MissingWords missing;
+
+  /** By word, as the census has it. These make the levels of {@link CountedLoosening}. */
   private final float[] needs;
 
   private final float allNeed;
@@ -89,9 +94,10 @@ final class QueryPlan {
     }
     stopWords = needed & ~kept.values().stream().reduce(-1L, (a, b) -> a & b);
     allRarity = needed == 0 ? 1 : sum(rarities, needed);
+    missing = words.loosening().byTiers() ? words.missing() : null;
     needs = new float[words.size()];
     for (int word = 0; word < needs.length; word++) {
-      needs[word] = words.loosening().rarityOf(word);
+      needs[word] = CountedLoosening.rarityOf(words.loosening(), word);
     }
     allNeed = sum(needs, needed);
   }
@@ -108,7 +114,17 @@ final class QueryPlan {
   /** The first level that a row can have with these words, and any stop words passed over. */
   int bestLevel(long words) {
     long had = words | passedOver(words, 0);
-    return isAll(had) ? Matches.ALL_WORDS : relaxedLevel(had);
+    return isAll(had) ? Matches.ALL_WORDS : relaxedLevel(had, false);
+  }
+
+  /** Whether a row that lacks a word may be in the first tier. */
+  boolean forgivesAny() {
+    return missing != null && missing.forgivesAny(needed);
+  }
+
+  /** Halves count as a typo too, or the cheapest carpet would be a car seat for a pet. */
+  boolean isTypo(Closeness closeness) {
+    return missing == null ? closeness.isTypo() : closeness.isGuess();
   }
 
   boolean hasStopWords() {
@@ -123,8 +139,11 @@ final class QueryPlan {
     return (words & ~stopWords & ~inKeepingFields) == 0 ? 0 : stopWords;
   }
 
-  /** The level of a row that lacks some words. A rare word counts for more than a common one. */
-  int relaxedLevel(long words) {
+  /** The level of a row that lacks some words, and may have others only with typos. */
+  int relaxedLevel(long words, boolean hasTypos) {
+    if (missing != null) {
+      return missing.levelOf(words & needed, needed) + (hasTypos ? 1 : 0);
+    }
     int steps = (int) (STEPS * sum(needs, needed & ~words) / allNeed);
     return Matches.WITH_TYPOS + 1 + Math.min(steps, STEPS - 1);
   }

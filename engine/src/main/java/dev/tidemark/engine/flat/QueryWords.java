@@ -3,6 +3,7 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.engine.CountedLoosening;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
@@ -10,8 +11,10 @@ import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Analysis.Token;
 import dev.tidemark.engine.analysis.EnglishForms;
+import dev.tidemark.engine.analysis.Hangul;
 import dev.tidemark.engine.analysis.Plurals;
 import dev.tidemark.engine.analysis.Synonyms;
+import dev.tidemark.engine.analysis.UnspacedWords;
 import dev.tidemark.engine.flat.Variants.Reach;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +37,7 @@ final class QueryWords {
   private final List<Token> words;
 
   private final List<String> terms;
+  private final UnspacedWords unspaced;
 
   private final Map<String, List<Wanted>> byAnalyzer = new HashMap<>();
 
@@ -42,11 +46,12 @@ final class QueryWords {
     this.loosening = query.loosening();
     this.strict = request.query() == null;
     this.text = Objects.requireNonNullElse(strict ? request.text() : request.query(), "");
-    this.vocabulary = vocabulary;
+    this.vocabulary = loosening.byTiers() ? vocabulary.in(SearchedFields.of(query)) : vocabulary;
     this.synonyms = vocabulary.synonyms();
     words = Analysis.FOLDED.words(text);
     terms = words.stream().map(Token::term).toList();
     checkLimit(words.size(), Limits.MAX_QUERY_WORDS, "words");
+    unspaced = strict || !loosening.byTiers() ? UnspacedWords.NONE : UnspacedWords.of(text, words);
   }
 
   /** Whether it is {@code text}, all of whose words must be there as they were typed. */
@@ -56,6 +61,10 @@ final class QueryWords {
 
   int size() {
     return words.size();
+  }
+
+  MissingWords missing() {
+    return new MissingWords(terms, unspaced);
   }
 
   Loosening loosening() {
@@ -80,15 +89,18 @@ final class QueryWords {
         if (!strict && token.end() - token.start() > 1) {
           wanted.add(one(token, 0, variants(token, tokens, analysis, Reach.STRICT, false)));
         }
+        addAlone(token, analysis, wanted);
       } else if (token.role() != Role.STEM) {
         Reach reach =
             strict ? Reach.STRICT : token.role() == Role.WORD ? reachOf(token) : Reach.FORMS;
         boolean unfinished = !strict && token.end() == text.length();
-        wanted.add(
-            one(
-                token,
-                wordsOf(token) & ~inPieces,
-                variants(token, tokens, analysis, reach, unfinished)));
+        long bits = unspaced.with(wordsOf(token) & ~inPieces);
+        Variants variants = variants(token, tokens, analysis, reach, unfinished);
+        wanted.add(one(token, bits, variants));
+        if (unfinished && loosening.byTiers() && token.folded() != null) {
+          variants.orFinishedAs(Hangul.finished(token.term()));
+          addCarriedOver(token, bits, analysis, wanted);
+        }
       }
     }
     if (!strict) {
@@ -101,6 +113,29 @@ final class QueryWords {
       addHalves(analysis, wanted);
     }
     return wanted;
+  }
+
+  /** Adds the 红 (red) of 红裙子. It is a guess, as the 机 (machine) of 洗衣机 is cut off too. */
+  private void addAlone(Token part, Analysis analysis, List<Wanted> wanted) {
+    long bits = unspaced.withOnly(part);
+    if (bits != 0) {
+      var sought = new Wanted.Sought(part.start(), part.end(), bits, Role.JOINED, true);
+      Variants alone = variants(part, List.of(), analysis, Reach.STRICT, false);
+      offer(new Wanted(sought, List.of(alone), Closeness.HALVES), wanted);
+    }
+  }
+
+  /** Adds 가방 for 갑. */
+  private void addCarriedOver(Token last, long bits, Analysis analysis, List<Wanted> wanted) {
+    String longer = Hangul.carriedOver(last.term());
+    if (longer != null) {
+      List<Token> pairs = analysis.words(longer);
+      List<Variants> all =
+          pairs.stream().map(pair -> variants(pair, pairs, analysis, Reach.STRICT, false)).toList();
+      all.getLast().orFinishedAs(Hangul.finished(pairs.getLast().term()));
+      var sought = new Wanted.Sought(last.start(), last.end(), bits, Role.WORD, true);
+      offer(new Wanted(sought, all, Closeness.COMPLETION), wanted);
+    }
   }
 
   /**
@@ -131,9 +166,18 @@ final class QueryWords {
         : tokens;
   }
 
-  /** A word that enough rows have is taken to be spelt right, so table does not find cable. */
   private Reach reachOf(Token word) {
-    long rows = loosening.fewestWith(wordsOf(word));
+    if (loosening.byTiers()) {
+      return switch (loosening.round()) {
+        case ALL_GUESSED -> Reach.TYPOS_OF_FORMS;
+        // Or a query for cables with one unknown word would find every table.
+        case SOME_GUESSED -> Reach.LATER_TYPOS;
+        // A code that is one character off is likely another product's.
+        default ->
+            word.term().chars().anyMatch(Character::isDigit) ? Reach.FORMS : Reach.LIKELY_TYPOS;
+      };
+    }
+    long rows = CountedLoosening.fewestWith(loosening, wordsOf(word));
     return rows == 0
         ? Reach.TYPOS_OF_FORMS
         : rows < Matches.ENOUGH_ROWS ? Reach.TYPOS : Reach.FORMS;
@@ -241,11 +285,14 @@ final class QueryWords {
     }
   }
 
-  /** Adds ice cream for icecream, and every other cut, unless enough rows have the word itself. */
+  /** Adds ice cream for icecream, and every other cut. */
   private void addHalves(Analysis analysis, List<Wanted> wanted) {
     for (int at = 0; at < terms.size(); at++) {
       String whole = terms.get(at);
-      if (loosening.fewestWith(1L << at) >= Matches.ENOUGH_ROWS || !EnglishForms.isLetters(whole)) {
+      boolean common =
+          !loosening.byTiers()
+              && CountedLoosening.fewestWith(loosening, 1L << at) >= Matches.ENOUGH_ROWS;
+      if (common || !EnglishForms.isLetters(whole)) {
         continue;
       }
       for (int cut = SHORTEST_HALF; cut <= whole.length() - SHORTEST_HALF; cut++) {

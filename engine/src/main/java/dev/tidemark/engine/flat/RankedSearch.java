@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A search by {@code query}, in one pass. Each row goes to the {@link Collector} of its level. As
  * soon as the rows so far {@link Query#settles settle} on a level, later levels are dropped.
  *
- * <p>It has the levels of its {@link Loosening round}, and takes a census until it has enough rows.
+ * <p>It has the levels of its {@link Loosening round}.
  */
 final class RankedSearch implements SegmentSearch {
   /** No dead row is among the {@link Candidates}. */
@@ -46,7 +46,7 @@ final class RankedSearch implements SegmentSearch {
   /** For {@code text} with weights: which rows match. */
   private final @Nullable TextPlans text;
 
-  /** For the census, while one is being taken. */
+  /** For the census of {@link dev.tidemark.engine.CountedLoosening}, while one is being taken. */
   private long @Nullable [] withWord;
 
   private long liveRows;
@@ -54,7 +54,7 @@ final class RankedSearch implements SegmentSearch {
   /** The present segment. */
   private @Nullable OpenSegment segment;
 
-  /** Its rows that have the search's ids. The others only count towards a level's being enough. */
+  /** Its rows that have the search's ids. The others only bear on how far it loosens. */
   private int @Nullable [] named;
 
   /** For a hybrid search: its near rows, and those of the present segment. */
@@ -72,11 +72,16 @@ final class RankedSearch implements SegmentSearch {
     String typed = context.query.request().text();
     text = typed == null ? null : new TextPlans(typed, context.query.words());
     Loosening loosening = words.loosening();
-    lastLevel =
-        loosening.givesUpWords()
-            ? QueryPlan.LEVELS - 1
-            : loosening.guesses() ? Matches.WITH_TYPOS : Matches.ALL_WORDS;
-    withWord = loosening.givesUpWords() || words.isStrict() ? null : new long[words.size()];
+    if (loosening.givesUpWords()) {
+      lastLevel = QueryPlan.LEVELS - 1;
+    } else if (loosening.byTiers()) {
+      lastLevel = Matches.NEARLY_ALL + 1;
+    } else {
+      boolean first = loosening.round() == Loosening.Round.ALL_WORDS;
+      lastLevel = first ? Matches.ALL_WORDS : Matches.WITH_TYPOS;
+    }
+    boolean counts = !loosening.byTiers() && !loosening.givesUpWords() && !words.isStrict();
+    withWord = counts ? new long[words.size()] : null;
   }
 
   @Override
@@ -87,6 +92,15 @@ final class RankedSearch implements SegmentSearch {
       return;
     }
     nearRows = near == null ? null : near.visit(visited, shards, deadRows, named);
+    visitWords(visited, shards, deadRows, found);
+    if (near != null) {
+      near.visitRest(visited, shards, deadRows, named);
+    }
+  }
+
+  private void visitWords(
+      OpenSegment visited, ShardSet shards, BitSet deadRows, int @Nullable [] found)
+      throws IOException {
     if (withWord != null) {
       liveRows += visited.liveRows(shards, deadRows);
     }
@@ -110,7 +124,7 @@ final class RankedSearch implements SegmentSearch {
     } else if (plan.hasStopWords() && withWord != null) {
       // Only grading a row says whether a stop word is passed over, which counts as having it.
       grade(candidates.upTo(QueryPlan.LEVELS, plan, clauses, null), plan, clauses, true);
-    } else if (plan.hasStopWords() || words.loosening().guesses()) {
+    } else if (mayBeLoose(plan, clauses)) {
       grade(candidates.upTo(lastLevel, plan, clauses, withWord), plan, clauses, false);
     } else {
       collectAll(candidates.upTo(lastLevel, plan, clauses, withWord), plan, clauses);
@@ -131,12 +145,24 @@ final class RankedSearch implements SegmentSearch {
     return present == 0 || (withWord == null && plan.bestLevel(present) > lastLevel);
   }
 
+  /** Whether a candidate may be of another level than the first. */
+  private boolean mayBeLoose(QueryPlan plan, List<Clause> clauses) {
+    boolean loose = plan.hasStopWords() || plan.forgivesAny() || words.loosening().givesUpWords();
+    for (Clause clause : clauses) {
+      loose |= clause.guess();
+    }
+    return loose;
+  }
+
   /** Takes rows that are known to have all the words. */
   private void collectAll(RowSet rows, QueryPlan plan, List<Clause> clauses) throws IOException {
     CandidateBatch batch = window.batch;
     for (batch.start(rows); batch.advance(); ) {
       float[] scores = score(plan, clauses, true);
       unfiltered[Matches.ALL_WORDS] += batch.size;
+      for (int i = 0; near != null && i < batch.size; i++) {
+        near.taken.set(batch.rows[i]);
+      }
       Collector collector = collector(Matches.ALL_WORDS);
       for (int at = 0; at < batch.size; at += Block.CAPACITY) {
         Block block = collector.block;
@@ -164,6 +190,9 @@ final class RankedSearch implements SegmentSearch {
         int level = window.levelOf(i, plan);
         if (level <= lastLevel) {
           unfiltered[level]++;
+          if (near != null) {
+            near.taken.set(batch.rows[i]);
+          }
           Collector collector = collector(level);
           collector.block.add(batch.rows[i], scores[i]);
           if (collector.block.isFull()) {
@@ -202,7 +231,7 @@ final class RankedSearch implements SegmentSearch {
   }
 
   private int firstPassing() {
-    if (near != null && near.collector.anyPasses()) {
+    if (near != null && near.anyPasses()) {
       return Matches.NEAREST;
     }
     for (int level = 0; level <= lastLevel; level++) {
@@ -227,13 +256,15 @@ final class RankedSearch implements SegmentSearch {
 
   private void settle() {
     long rows = 0;
+    boolean anyPasses = false;
     for (int level = 0; level < collectors.length; level++) {
       Collector collector = collectors[level];
       if (level > lastLevel) {
         collectors[level] = null;
-      } else if (collector != null) {
+      } else {
         rows += unfiltered[level];
-        if (context.query.settles(level, rows, collector.anyPasses())) {
+        anyPasses |= collector != null && collector.anyPasses();
+        if (context.query.settles(level, rows, anyPasses)) {
           lastLevel = level;
           withWord = null;
         }
@@ -245,7 +276,7 @@ final class RankedSearch implements SegmentSearch {
   public List<Matches> finish() {
     var levels = new ArrayList<Matches>();
     if (near != null) {
-      levels.add(near.collector.finish());
+      levels.addAll(near.finish());
     }
     for (int level = 0; level <= lastLevel; level++) {
       Collector collector = collectors[level];

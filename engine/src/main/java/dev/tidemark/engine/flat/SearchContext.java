@@ -78,8 +78,7 @@ final class SearchContext {
 
   SegmentSearch search() {
     SearchRequest request = query.request();
-    boolean ranked =
-        (request.query() != null || !request.weights().isEmpty()) && !query.words().isEmpty();
+    boolean ranked = query.ranksWords();
     SegmentSearch search = ranked ? new RankedSearch(this) : new SingleLevelSearch(this);
     if (ranked || query.filtersByWords()) {
       keywords.checkLimit(query, this::checkDeadline);

@@ -96,11 +96,11 @@ final class SearchedSegments implements Searchable {
     }
     return switch (query.loosening().round()) {
       case NEIGHBOURS -> {
-        Partial ofAll = visit(query.forNeighbours(false), asked, deadline, heap, cores);
-        Partial passing =
-            query.isFiltered()
-                ? visit(query.forNeighbours(true), asked, deadline, heap, cores)
-                : ofAll;
+        Partial passing = visit(query.forNeighbours(true), asked, deadline, heap, cores);
+        Partial ofAll =
+            query.isFiltered() && !query.loosening().byTiers()
+                ? visit(query.forNeighbours(false), asked, deadline, heap, cores)
+                : passing;
         yield new Partial(asked, Census.of(Neighbours.of(ofAll, passing)), List.of(), List.of());
       }
       case NEAREST_PASSING -> visit(query.forNearestPassing(), asked, deadline, heap, cores);

@@ -17,17 +17,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.internal.hppc.IntLongHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds {@link TermCounts} by adding up the counts that indexes and keyword columns already hold.
- * Rows that were replaced count until they are compacted away, and a term counts as in the field of
- * a segment that has it most.
+ * Rows that were replaced count until they are compacted away.
  */
 final class TermCountsWriter {
   /** Of a large collection it reads this much. Ids are hashed, so any shards are a fair sample. */
@@ -36,7 +35,7 @@ final class TermCountsWriter {
   /** Bounds the worker's heap. A term that first appears after this many is rare. */
   private static final int MOST_SEEN = 1 << 19;
 
-  /** Every node of the collection holds the table, so it lists one term for every two rows. */
+  /** Every node of the collection holds the table, so a field lists one term for every two rows. */
   private static final int FEWEST_LISTED = 1 << 12;
 
   private static final int MOST_LISTED = 1 << 16;
@@ -48,10 +47,8 @@ final class TermCountsWriter {
   private final ObjectSource source;
   private final Distinct terms = new Distinct();
 
-  /** By term: in earlier segments, and in the present one. */
-  private long[] counts = {};
-
-  private int[] inSegment = {};
+  /** By field, and then by the number of a term. */
+  private final SortedMap<String, IntLongHashMap> counts = new TreeMap<>();
 
   /** By field: the sum of its lengths, and how many rows have one. */
   private final Map<String, long[]> lengths = new HashMap<>();
@@ -112,13 +109,9 @@ final class TermCountsWriter {
       var rows = new RowsObject(spec, read(content.rows()));
       for (int place = 0; place < spec.fields().size(); place++) {
         if (spec.fields().get(place).type() == FieldType.KEYWORD) {
-          addKeywords(rows.column(place));
+          addKeywords(spec.fields().get(place).name(), rows.column(place));
         }
       }
-    }
-    for (int term = 0; term < terms.size(); term++) {
-      counts[term] += inSegment[term];
-      inSegment[term] = 0;
     }
   }
 
@@ -133,7 +126,7 @@ final class TermCountsWriter {
 
   private void addText(String field, TextIndex index, @Nullable Recount recount) {
     for (int t = 0; t < index.size(); t++) {
-      note(index.term(t), index.count(t));
+      note(field, index.term(t), index.count(t));
     }
     long[] sums = lengths.computeIfAbsent(field, _ -> new long[2]);
     for (int row = 0; row < index.rows(); row++) {
@@ -143,7 +136,7 @@ final class TermCountsWriter {
     }
   }
 
-  private void addKeywords(Column column) {
+  private void addKeywords(String field, Column column) {
     if (column.distinct() > MOST_KEYWORDS) {
       return;
     }
@@ -154,33 +147,42 @@ final class TermCountsWriter {
       for (int v = values.seek(0); v != CandidateSource.END; v = values.seek(v + 1)) {
         count += column.start(v + 2) - column.start(v + 1);
       }
-      note(words.term(t), count);
+      note(field, words.term(t), count);
     }
   }
 
-  private void note(byte[] text, int count) {
+  private void note(String field, byte[] text, int count) {
     int term = terms.size() < MOST_SEEN ? terms.numberOf(text, 0, text.length) : terms.find(text);
     if (term >= 0) {
-      counts = ArrayUtil.grow(counts, term + 1);
-      inSegment = ArrayUtil.grow(inSegment, term + 1);
-      inSegment[term] = Math.max(inSegment[term], count);
+      counts.computeIfAbsent(field, _ -> new IntLongHashMap()).addTo(term, count);
     }
   }
 
   private byte[] finish(long rows, double scale) {
-    int size = terms.size();
     int most = Math.clamp(rows / 2, FEWEST_LISTED, MOST_LISTED);
-    long[] sorted = Arrays.stream(counts, 0, size).sorted().toArray();
-    long tooFew = size <= most ? 0 : sorted[size - most - 1];
-    int[] listed = IntStream.of(terms.sorted()).filter(t -> counts[t] > tooFew).toArray();
-    var texts = new ArrayList<byte[]>(listed.length);
-    var scaled = new long[listed.length];
-    for (int term : listed) {
-      scaled[texts.size()] = Math.round(counts[term] * scale);
-      texts.add(BytesRef.deepCopyOf(terms.get(term, new BytesRef())).bytes);
+    var kept = new HashMap<Integer, SortedMap<Integer, Long>>();
+    int field = 0;
+    for (IntLongHashMap inField : counts.values()) {
+      long[] sorted = Arrays.stream(inField.values().toArray()).sorted().toArray();
+      long tooFew = sorted.length <= most ? 0 : sorted[sorted.length - most - 1];
+      for (var each : inField) {
+        if (each.value > tooFew) {
+          kept.computeIfAbsent(each.key, _ -> new TreeMap<>())
+              .put(field, Math.round(each.value * scale));
+        }
+      }
+      field++;
+    }
+    var listed = new ArrayList<TermCounts.Listed>(kept.size());
+    for (int term : terms.sorted()) {
+      SortedMap<Integer, Long> byField = kept.get(term);
+      if (byField != null) {
+        byte[] text = BytesRef.deepCopyOf(terms.get(term, new BytesRef())).bytes;
+        listed.add(new TermCounts.Listed(text, byField));
+      }
     }
     var means = new TreeMap<String, Double>();
-    lengths.forEach((field, sums) -> means.put(field, sums[0] / (double) Math.max(1, sums[1])));
-    return TermCounts.write(new TermCounts.Head(rows, means), texts, scaled);
+    lengths.forEach((name, sums) -> means.put(name, sums[0] / (double) Math.max(1, sums[1])));
+    return TermCounts.write(new TermCounts.Head(rows, means), List.copyOf(counts.keySet()), listed);
   }
 }

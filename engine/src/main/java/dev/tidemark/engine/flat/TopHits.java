@@ -54,6 +54,10 @@ final class TopHits {
 
   private long chargedSortBytes;
   private final boolean onePerGroup;
+
+  /** Its hits come after those of all lower ones: see {@link Ordering#graded}. */
+  private final int grade;
+
   private final Ordering.@Nullable Parts after;
 
   private final PriorityQueue<Candidate> best = new PriorityQueue<>(WORST_FIRST);
@@ -68,13 +72,15 @@ final class TopHits {
    */
   private final @Nullable Shortlist shortlist;
 
-  TopHits(SearchContext context, int limit, boolean onePerGroup) {
+  TopHits(SearchContext context, int level, int limit, boolean onePerGroup) {
     this.context = context;
     query = context.query;
-    this.limit = limit;
+    grade = query.sortsWithinLevels() ? Math.max(0, level) : 0;
     this.onePerGroup = onePerGroup;
     byte[] position = query.after();
-    after = position == null ? null : query.ordering().parts(position);
+    int reached = position == null ? -1 : query.ordering().gradeOf(position);
+    this.limit = reached > grade ? 0 : limit;
+    after = position == null || reached != grade ? null : query.ordering().parts(position);
     boolean byScore = query.ordering().isByScoreAlone();
     boolean plain = query.request().groupBy() == null && query.request().vector() == null;
     shortlist = byScore && plain && limit > 0 ? new Shortlist(limit, page) : null;
@@ -322,7 +328,7 @@ final class TopHits {
         values.add(key.value(row, score));
       }
       var parts = new Ordering.Parts(values, rows.id(row));
-      byte[] position = query.ordering().position(parts);
+      byte[] position = Ordering.graded(query.ordering().position(parts), grade);
       byte[] value = groups == null ? null : groups.value(groups.lowest(row));
       BytesRef group = value == null ? null : new BytesRef(query.groupOf(value));
       Candidate rival = group == null ? null : byGroup.get(group);

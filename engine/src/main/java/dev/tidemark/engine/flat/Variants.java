@@ -12,6 +12,7 @@ import dev.tidemark.engine.analysis.Typos;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
@@ -31,10 +32,15 @@ final class Variants {
   private static final int TWO_TYPOS_LETTERS = 8;
   private static final Pattern SIZE = Pattern.compile("[\\d.]+x\\d");
 
-  /** How far from the word as typed a match may be. Each includes the last. */
+  /** How far from the word as typed a match may be. */
   enum Reach {
     STRICT,
     FORMS,
+    /** One after the first letter of the whole word, or of its forms. */
+    LIKELY_TYPOS,
+    /** As {@link #TYPOS_OF_FORMS}, but for those in the first letter. */
+    LATER_TYPOS,
+    /** All those of the word itself. */
     TYPOS,
     /** No row need have the form that was meant: bateries is three typos from battery. */
     TYPOS_OF_FORMS
@@ -109,10 +115,19 @@ final class Variants {
       scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
     }
     corrected = finished;
-    if (reach.compareTo(Reach.TYPOS) >= 0 && mayHaveTypos(term)) {
+    if (reach.compareTo(Reach.FORMS) > 0 && mayHaveTypos(term)) {
       shared = EnglishForms.isLetters(term) ? vocabulary.shared.get() : SharedTerms.NONE;
-      allowTypos(term, reach == Reach.TYPOS_OF_FORMS);
+      allowTypos(term, reach);
     }
+  }
+
+  /** Adds terms that finish the word without starting with it. They must not be listed yet. */
+  Variants orFinishedAs(List<String> terms) {
+    for (String term : terms) {
+      listed.add(new Listed(term.getBytes(UTF_8), Closeness.COMPLETION));
+      finished = Math.max(finished, table.count(listed.getLast().term));
+    }
+    return this;
   }
 
   /** A number or size that is one digit off is another one, and no misspelling. */
@@ -123,18 +138,22 @@ final class Variants {
         && !SIZE.matcher(term).lookingAt();
   }
 
-  private void allowTypos(String term, boolean ofForms) {
+  private void allowTypos(String term, Reach reach) {
+    boolean ofForms = reach != Reach.TYPOS;
+    boolean likely = reach == Reach.LIKELY_TYPOS;
+    BiFunction<String, Boolean, Typos> one =
+        likely || reach == Reach.LATER_TYPOS ? Typos::later : Typos::one;
     int length = term.codePointCount(0, term.length());
-    boolean byStart = completions != null && length >= UNFINISHED_TYPO_LETTERS;
+    boolean byStart = !likely && completions != null && length >= UNFINISHED_TYPO_LETTERS;
     List<String> others =
         ofForms ? otherForms(term).stream().filter(Variants::mayHaveTypos).toList() : List.of();
-    misspelt.add(new Misspelt(Typos.one(term, byStart), Closeness.ONE_TYPO));
+    misspelt.add(new Misspelt(one.apply(term, byStart), Closeness.ONE_TYPO));
     for (String form : others) {
       if (!(byStart && form.startsWith(term))) {
-        misspelt.add(new Misspelt(Typos.one(form, false), Closeness.ONE_TYPO));
+        misspelt.add(new Misspelt(one.apply(form, false), Closeness.ONE_TYPO));
       }
     }
-    if (length >= TWO_TYPOS_LETTERS) {
+    if (!likely && length >= TWO_TYPOS_LETTERS) {
       misspelt.add(new Misspelt(Typos.two(term), Closeness.TWO_TYPOS));
       others.forEach(form -> misspelt.add(new Misspelt(Typos.two(form), Closeness.TWO_TYPOS)));
     }

@@ -23,6 +23,11 @@ final class Vocabulary {
     this.cache = cache;
   }
 
+  /** The same, with the counts of only these fields. */
+  Vocabulary in(List<SearchedFields.Searched> fields) {
+    return new Vocabulary(table.in(fields), shared, groups, cache);
+  }
+
   /**
    * Only the node's cache keeps them. When each collection kept its own, 250 tiny shops used up the
    * heap ({@code VocabularyTest}).

@@ -54,9 +54,9 @@ final class Window {
   void grade(QueryPlan plan, List<Clause> clauses, boolean allMatch) {
     tracksWords = !allMatch || plan.hasStopWords();
     clear();
-    add(clauses, false);
+    add(plan, clauses, false);
     passOverStopWords(plan);
-    if (add(clauses, true)) {
+    if (add(plan, clauses, true)) {
       passOverStopWords(plan);
     }
     float usual = UNIT * plan.allRarity();
@@ -78,7 +78,7 @@ final class Window {
 
   int levelOf(int place, QueryPlan plan) {
     return switch (ranks[place]) {
-      case 0 -> plan.relaxedLevel(words[place]);
+      case 0 -> plan.relaxedLevel(words[place], words[place] != spelt[place]);
       case 1 -> Matches.WITH_TYPOS;
       default -> Matches.ALL_WORDS;
     };
@@ -101,10 +101,10 @@ final class Window {
   }
 
   /** Adds the guesses, or the other clauses, and says whether any row has one. */
-  private boolean add(List<Clause> clauses, boolean guesses) {
+  private boolean add(QueryPlan plan, List<Clause> clauses, boolean guesses) {
     boolean any = false;
     for (Clause clause : clauses) {
-      if (clause.guess() == guesses && add(clause)) {
+      if (clause.guess() == guesses && add(plan, clause)) {
         endClause();
         any = true;
       }
@@ -112,7 +112,7 @@ final class Window {
     return any;
   }
 
-  private boolean add(Clause clause) {
+  private boolean add(QueryPlan plan, Clause clause) {
     boolean any = false;
     for (Postings postings : clause.postings()) {
       postings.rows().score(batch);
@@ -120,7 +120,7 @@ final class Window {
         dropRowsWith(clause.words());
       }
       if (batch.found > 0) {
-        add(postings, clause.words());
+        add(postings, clause.words(), plan.isTypo(postings.closeness()));
         any = true;
       }
     }
@@ -150,7 +150,7 @@ final class Window {
     batch.found = left;
   }
 
-  private void add(Postings postings, long has) {
+  private void add(Postings postings, long has, boolean isTypo) {
     Closeness closeness = postings.closeness();
     float factor = UNIT * postings.factor();
     int summed = closeness.addsUp() ? -1 : 0;
@@ -171,7 +171,7 @@ final class Window {
     }
     if (tracksWords) {
       note(words, has);
-      note(spelt, closeness.isTypo() ? 0 : has);
+      note(spelt, isTypo ? 0 : has);
       note(kept, postings.keeps() ? has : 0);
     }
   }

@@ -153,8 +153,11 @@
  *
  * <h2>The summary</h2>
  *
- * <p>A summary, which only workers make, takes about 1 MiB at most. It is {@code TDMS}; the format
- * as {@code i32}; two <em>strings</em> of JSON, one with the row count and mean lengths and one
- * that is ignored; the terms in order, as <em>strings</em>; and their counts, as <em>numbers</em>.
+ * <p>A summary, which only workers make, takes about 1 MiB at most for each field that it counts.
+ * It is {@code TDMS}; the format as {@code i32}; two <em>strings</em> of JSON, one with the row
+ * count and mean lengths and one with the fields' names; the terms in order, as <em>strings</em>;
+ * and each one's highest count in any field, as <em>numbers</em>. If it names fields, three more
+ * <em>numbers</em> follow: where each term's entries start, and each entry's field and count.
+ * Release 0.6.0 names none, and reads neither the names nor those three.
  */
 package dev.tidemark.engine.flat;

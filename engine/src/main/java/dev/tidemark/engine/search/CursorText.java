@@ -2,6 +2,7 @@ package dev.tidemark.engine.search;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.engine.Ordering;
+import dev.tidemark.engine.Query;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
@@ -20,18 +21,31 @@ import org.jspecify.annotations.Nullable;
  * damaged or is of another order is refused.
  */
 public final class CursorText {
-  private static final byte FORMAT = 2;
+  /** That of a search whose words go {@link dev.tidemark.engine.Loosening#byTiers by tiers}. */
+  private static final byte FORMAT_3 = 3;
+
+  private static final byte FORMAT_2 = 2;
 
   /** It names no types. */
   private static final byte FORMAT_1 = 1;
 
   private CursorText() {}
 
-  static String write(Ordering ordering, byte[] position) {
+  static String write(Query query, byte[] position) {
+    Ordering ordering = query.ordering();
+    byte format = query.ranksWords() && query.loosening().byTiers() ? FORMAT_3 : FORMAT_2;
     byte[] types = typesOf(ordering);
     var bytes = ByteBuffer.allocate(1 + Integer.BYTES + types.length + position.length);
-    bytes.put(FORMAT).putInt(checksum(ordering, position)).put(types).put(position);
+    bytes.put(format).putInt(checksum(ordering, position)).put(types).put(position);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
+  }
+
+  /**
+   * Whether a cursor that has been {@link #read} goes on by tiers. Pages would repeat and skip rows
+   * if the rule changed between them, when an upgrade is finalized.
+   */
+  public static boolean isByTiers(String cursor) {
+    return Base64.getUrlDecoder().decode(cursor)[0] == FORMAT_3;
   }
 
   public static byte[] read(CollectionSpec spec, Ordering ordering, String cursor) {
@@ -42,14 +56,16 @@ public final class CursorText {
       var types = new byte[format == FORMAT_1 ? 0 : ordering.keys().size()];
       var position = new byte[in.get(types).remaining()];
       in.get(position);
-      if ((format == FORMAT || format == FORMAT_1) && checksum == checksum(ordering, position)) {
+      if (format >= FORMAT_1 && format <= FORMAT_3 && checksum == checksum(ordering, position)) {
         // Only a publish or a rollback changes a type.
-        if (format == FORMAT ? !Arrays.equals(types, typesOf(ordering)) : spec.edition() != 0) {
+        if (format == FORMAT_1 ? spec.edition() != 0 : !Arrays.equals(types, typesOf(ordering))) {
           throw new TidemarkException(
               ErrorCode.CURSOR_EXPIRED,
               "the cursor was made under other types of its sort fields; start from the first page");
         }
-        if (Arrays.equals(position, ordering.position(ordering.parts(position)))) {
+        byte[] plain = ordering.position(ordering.parts(position));
+        int grade = format == FORMAT_3 ? ordering.gradeOf(position) : 0;
+        if (Arrays.equals(position, grade == 0 ? plain : Ordering.graded(plain, grade))) {
           return position;
         }
       }

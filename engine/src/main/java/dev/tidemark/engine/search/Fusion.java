@@ -1,6 +1,7 @@
 package dev.tidemark.engine.search;
 
 import dev.tidemark.api.Hit;
+import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Ordering;
 import dev.tidemark.engine.Partial.Ranked;
 import dev.tidemark.engine.Query;
@@ -34,7 +35,9 @@ final class Fusion {
     }
     for (int place = 0; place < byWords.size(); place++) {
       Ranked hit = byWords.get(place);
-      if (place < fusedRows) {
+      if (hit.hit().score() <= Matches.NEAR_ONLY_SCORE + 1) {
+        fused.put(hit.hit().id(), scored(query, hit, scoreAt(fusedRows + place)));
+      } else if (place < fusedRows) {
         float score = scoreAt(place) + byVector(places, hit, fusedRows);
         fused.put(hit.hit().id(), scored(query, hit, score));
       } else {

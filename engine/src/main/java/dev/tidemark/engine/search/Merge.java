@@ -141,7 +141,7 @@ public final class Merge {
         total,
         List.of(hits),
         facets(),
-        more ? CursorText.write(query.ordering(), page.getLast().position()) : null,
+        more ? CursorText.write(query, page.getLast().position()) : null,
         request.explain() ? views : null,
         query.stats().isEmpty() ? null : stats(),
         request.query() == null ? null : matched(),

@@ -65,6 +65,23 @@ public record Queries(CollectionSpec spec, List<Query> each) {
     return new Queries(spec, loosened);
   }
 
+  /** The same, each {@linkplain Query#ofFeatureLevel2 as release 0.6.0 starts it}. */
+  public Queries ofFeatureLevel2() {
+    return round().isEmpty()
+        ? this
+        : new Queries(spec, each.stream().map(Query::ofFeatureLevel2).toList());
+  }
+
+  /** What another node needs for {@link #inRound}, which is nothing unless any ranks words. */
+  public List<Loosening> round() {
+    for (Query query : each) {
+      if (query.ranksWords()) {
+        return each.stream().map(Query::loosening).toList();
+      }
+    }
+    return List.of();
+  }
+
   /** The same, each as an {@link IdListing}. */
   public Queries listingIds() {
     return new Queries(spec, each.stream().map(Query::listingIds).toList());

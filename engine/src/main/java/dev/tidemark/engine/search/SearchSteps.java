@@ -46,7 +46,10 @@ public final class SearchSteps {
     } else {
       request = pages == null ? given : pages.first();
     }
-    query = ranksFirst() || pages != null ? Query.compile(whole.spec(), request) : whole;
+    query =
+        ranksFirst() || pages != null
+            ? Query.compile(whole.spec(), request).loosened(whole.loosening())
+            : whole;
     missing = query.shards();
   }
 

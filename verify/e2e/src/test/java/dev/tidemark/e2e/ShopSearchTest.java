@@ -130,8 +130,8 @@ class ShopSearchTest {
         """
         --request={"query": "tent", "vector": {"field": "look", "values": [1, 0]}, "min_change": %d}"""
             .formatted(change);
-    assertThat(cli.ok("search", "hybrid", request)).startsWith("53 found");
-    assertThat(cli.ok("search", "hybrid", request, "--nearest=20")).startsWith("23 found");
+    assertThat(cli.ok("search", "hybrid", request)).startsWith("21 found");
+    assertThat(cli.ok("search", "hybrid", request, "--nearest=5")).startsWith("21 found");
     assertThat(cli.ok("search", "hybrid", request, "--min-similarity=0.7")).startsWith("14 found");
   }
 
@@ -139,8 +139,8 @@ class ShopSearchTest {
   void aPinnedQueryLoosensByTheLiveRowsOfItsOwnVersion() {
     create("loose");
     save("loose", 0, 30, "oak table");
-    long change = save("loose", 30, 33, "usb cable");
-    SearchRequest.Builder request = SearchRequest.builder().query("cable zzzz").limit(20).pin(true);
+    long change = save("loose", 30, 33, "pine table");
+    SearchRequest.Builder request = SearchRequest.builder().query("cable").limit(20).pin(true);
     SearchResponse first = client.search("loose", request.minChange(change).build());
     save("loose", 33, 60, "usb cable");
     Eventually.settled(client, "loose");
@@ -150,7 +150,7 @@ class ShopSearchTest {
     assertThat(second.total()).isEqualTo(33);
     assertThat(second.hits()).hasSize(13).doesNotContainAnyElementsOf(first.hits());
     assertThat(client.search("loose", request.cursor(null).pin(false).build()).total())
-        .isEqualTo(30);
+        .isEqualTo(27);
   }
 
   @Test

@@ -184,7 +184,6 @@ public final class SearchService {
     private final BooleanSupplier hungUp;
     private final long deadlineNanos;
     private @Nullable EngineSearch query;
-    private List<Loosening> loosenings = List.of();
     private @Nullable CollectionSpec spec;
     private final boolean inSteps;
     private @Nullable SteppedCall steps;
@@ -331,8 +330,7 @@ public final class SearchService {
       round = new CompletableFuture<>();
       last.complete(null);
       roundBytes.set(0);
-      loosenings = next;
-      query = shards.compile(Objects.requireNonNull(spec), request, next, listsIds);
+      query = shards.compile(Objects.requireNonNull(spec), request, next, listsIds, wire.level());
       return query;
     }
 
@@ -340,7 +338,6 @@ public final class SearchService {
     public void send(ShardRequest<ShardResult> ask) {
       if (steps != null) {
         query = steps.step();
-        loosenings = steps.round();
       }
       var _ =
           dispatch(ask, Objects.requireNonNull(query))
@@ -427,7 +424,7 @@ public final class SearchService {
               ask.length(),
               ask.lease(),
               call,
-              loosenings,
+              compiled instanceof BuiltInSearch builtIn ? builtIn.queries().round() : List.of(),
               leftMs,
               listsIds);
       return call(node, message);

@@ -13,6 +13,7 @@ import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.search.Queries;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.ParkedSlices;
@@ -33,7 +34,7 @@ public final class ShardServer implements Turns.Cores {
    * All that one search wants of this node. Its cursor, if any, is the engine's own.
    *
    * @param length of the tail on top of the views
-   * @param round nothing for the first, and then how far each search has loosened
+   * @param round how far each search has loosened. Release 0.6.0 sends nothing for the first.
    * @param listsIds see {@link ClientSearch#listsIds}
    */
   public record Request(
@@ -111,9 +112,14 @@ public final class ShardServer implements Turns.Cores {
     return keeper.usualMicros(collection);
   }
 
-  /** Checks a call against its collection, and gives it to that collection's engine. */
+  /**
+   * Checks a call against its collection, and gives it to that collection's engine.
+   *
+   * @param level the feature level whose rules it starts by. Only its entry's counts, since nodes
+   *     learn of a level at different moments.
+   */
   EngineSearch compile(
-      CollectionSpec spec, SearchCall call, List<Loosening> round, boolean listsIds) {
+      CollectionSpec spec, SearchCall call, List<Loosening> round, boolean listsIds, int level) {
     if (spec.opaque() != (call instanceof EngineQuery)) {
       throw Checks.bad(
           spec.opaque()
@@ -125,6 +131,9 @@ public final class ShardServer implements Turns.Cores {
       return new ProcessSearch(engines.beside(spec), merges, spec, opaque.query());
     }
     Queries queries = Queries.compile(spec, call).inRound(round);
+    if (round.isEmpty() && level < FeatureLevels.THIRD) {
+      queries = queries.ofFeatureLevel2();
+    }
     return new BuiltInSearch(call, listsIds ? queries.listingIds() : queries, threads);
   }
 
@@ -146,7 +155,13 @@ public final class ShardServer implements Turns.Cores {
             self,
             request.collection(),
             request.length(),
-            spec -> compile(spec, request.search(), request.round(), request.listsIds()),
+            spec ->
+                compile(
+                    spec,
+                    request.search(),
+                    request.round(),
+                    request.listsIds(),
+                    FeatureLevels.SECOND),
             true,
             deadlineNanos,
             () -> false),

@@ -4,7 +4,6 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
-import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.search.Queries;
@@ -46,10 +45,6 @@ final class SteppedCall {
     Query query = present.query();
     var queries = new Queries(query.spec(), List.of(query));
     return new BuiltInSearch(present.request(), queries, whole.threads());
-  }
-
-  List<Loosening> round() {
-    return List.of(present.query().loosening());
   }
 
   /** Takes what a step found. Returns the shards that the next may ask, or none at the end. */

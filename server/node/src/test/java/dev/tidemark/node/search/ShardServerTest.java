@@ -60,13 +60,15 @@ class ShardServerTest {
             new Lease.Id("n1", 2),
             call,
             List.of(
-                Loosening.NONE,
+                new Loosening(
+                    Loosening.Round.ALL_WORDS, List.of(), List.of(), 0, Neighbours.NONE, true),
                 new Loosening(
                     Loosening.Round.SOME_WORDS,
                     List.of(0L, 3L),
                     List.of(2L, 1L << 40),
                     9,
-                    new Neighbours(List.of(new Neighbours.Neighbour("é", 0.3f)), List.of()))),
+                    new Neighbours(List.of(new Neighbours.Neighbour("é", 0.3f)), List.of()),
+                    false)),
             900,
             true);
     Codec<ShardServer.Request> codec = ShardServer.SEARCH.request();

@@ -31,12 +31,6 @@ record ShopAnswer(
     List<FacetCount> categories,
     Matched matched) {
   /**
-   * A query loosens only if fewer rows than this have all its words, or its filters leave none of
-   * those.
-   */
-  private static final int ENOUGH_ROWS = 10;
-
-  /**
    * Checks what needs no record: each hit is a whole row that matches, and they are in order.
    *
    * @throws Violation if not
@@ -74,10 +68,10 @@ record ShopAnswer(
   private void checkOrder(List<Hit> scored) {
     Comparator<Listing> order = search.comparator();
     for (int at = 1; at < hits.size(); at++) {
-      int rise =
-          search.order() == ShopSearch.Order.RELEVANCE
-              ? Float.compare(scored.get(at).score(), scored.get(at - 1).score())
-              : 0;
+      int rise = Float.compare(placeOf(scored.get(at)), placeOf(scored.get(at - 1)));
+      if (scored.get(at).score() < 1 && search.typed() != null && !byRelevance() && rise == 0) {
+        continue; // A score does not say how close a row that lacks words is.
+      }
       if (rise > 0 || (rise == 0 && order.compare(hits.get(at - 1), hits.get(at)) > 0)) {
         throw new Violation(Breach.ORDER, hits.get(at - 1) + " comes before " + hits.get(at));
       }
@@ -85,6 +79,15 @@ record ShopAnswer(
     if (hits.stream().mapToInt(Listing::row).distinct().count() < hits.size()) {
       throw new Violation(Breach.HIT, "a row is there twice: " + hits);
     }
+  }
+
+  /** Under a sort, rows without typos come first. */
+  private float placeOf(Hit hit) {
+    return byRelevance() ? hit.score() : Math.min(2, (int) hit.score());
+  }
+
+  private boolean byRelevance() {
+    return search.order() == ShopSearch.Order.RELEVANCE;
   }
 
   /** Requires each hit, and each row that a look-up named, to be as it was at {@code through}. */
@@ -107,21 +110,20 @@ record ShopAnswer(
   }
 
   /**
-   * Works the search out over every row, and compares the total, the facets and the page. A
-   * loosened query's total is bounded from both sides. Its scores are left to the engine's own
+   * Works the search out over every row, and compares the total, the facets and the page. A query's
+   * total is only bounded if its first tier has no row. Its scores are left to the engine's own
    * tests.
    */
   void checkAgainst(Stream<Listing> everyRow) {
-    List<Listing> possible = everyRow.filter(mayMatch()).toList();
-    List<Listing> withWords = loosened() ? possible.stream().filter(hasWords()).toList() : possible;
-    List<Listing> matches = withWords.stream().filter(row -> search.admits(row, dataset)).toList();
-    if (loosened() && withWords.size() >= ENOUGH_ROWS && !matches.isEmpty()) {
-      throw new Violation(Breach.TOTAL, "loosened, though " + withWords.size() + " rows match");
+    List<Listing> passing = everyRow.filter(row -> search.admits(row, dataset)).toList();
+    List<Listing> matches = passing.stream().filter(hasWords(true)).toList();
+    Predicate<Listing> exact = hasWords(false);
+    boolean isLooser = matches.isEmpty() && loosened();
+    Matched right = matches.stream().allMatch(exact) ? Matched.ALL_WORDS : Matched.WITH_TYPOS;
+    if (!isLooser && matched != right) {
+      throw new Violation(Breach.TOTAL, "it matched " + right + ", not " + matched);
     }
-    long most =
-        loosened()
-            ? possible.stream().filter(row -> search.admits(row, dataset)).count()
-            : matches.size();
+    long most = isLooser ? passing.stream().filter(mayMatch()).count() : matches.size();
     if (total < matches.size() || total > most) {
       throw new Violation(
           Breach.TOTAL, "%d to %d rows match, not %d".formatted(matches.size(), most, total));
@@ -129,9 +131,12 @@ record ShopAnswer(
     if (search.facets() && !categories.equals(countByCategory(matches))) {
       throw new Violation(Breach.FACETS, categories + " should be " + countByCategory(matches));
     }
-    if (!loosened() && search.order() != ShopSearch.Order.RELEVANCE) {
+    if (!isLooser && !byRelevance()) {
       List<Listing> page =
-          matches.stream().sorted(search.comparator()).limit(search.limit()).toList();
+          Stream.of(exact, exact.negate())
+              .flatMap(side -> matches.stream().filter(side).sorted(search.comparator()))
+              .limit(search.limit())
+              .toList();
       if (!page.equals(hits)) {
         throw new Violation(Breach.MISSING_HIT, hits + " should be " + page);
       }
@@ -145,18 +150,19 @@ record ShopAnswer(
   private Predicate<Listing> mayMatch() {
     TypedWords typed = search.typed();
     if (typed == null || !loosened()) {
-      return hasWords();
+      return hasWords(false);
     }
-    Predicate<Product> matcher = typed.looseMatcher(dataset, matched == Matched.WITH_TYPOS);
+    Predicate<Product> matcher =
+        typed.looseMatcher(dataset, matched == Matched.WITH_TYPOS).or(typed.matcher(dataset, true));
     return listing -> matcher.test(listing.product(dataset));
   }
 
-  private Predicate<Listing> hasWords() {
+  private Predicate<Listing> hasWords(boolean withTypos) {
     TypedWords typed = search.typed();
     if (typed == null) {
       return _ -> true;
     }
-    Predicate<Product> matcher = typed.matcher(dataset);
+    Predicate<Product> matcher = typed.matcher(dataset, withTypos);
     return listing -> matcher.test(listing.product(dataset));
   }
 

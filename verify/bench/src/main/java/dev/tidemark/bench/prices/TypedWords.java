@@ -1,16 +1,15 @@
 package dev.tidemark.bench.prices;
 
+import dev.tidemark.bench.check.OneTypo;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Product;
 import dev.tidemark.bench.workload.Vocabulary;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,18 +38,21 @@ record TypedWords(List<Integer> words, boolean unfinished) {
   }
 
   /**
-   * Tells the products that have every word without a typo. A word finds its singular and its
-   * plural, and the last one also whatever begins with it.
+   * Tells the products that have every word, with the likely typos or without any. A word finds its
+   * singular and its plural, and the last one also whatever begins with it.
    */
-  Predicate<Product> matcher(Dataset dataset) {
-    String text = text();
-    String last = text.substring(text.indexOf(' ') + 1);
-    IntPredicate begins = word -> Vocabulary.spell(word).startsWith(last);
-    return product ->
-        (words.size() == 1 || titleHas(product, formOf(words.getFirst())))
-            && ((!unfinished && titleHas(product, formOf(words.getLast())))
-                || titleHas(product, begins)
-                || Arrays.stream(dataset.descriptionOf(product)).anyMatch(begins));
+  Predicate<Product> matcher(Dataset dataset, boolean withTypos) {
+    String[] typed = text().split(" ", -1);
+    Predicate<Product> all = _ -> true;
+    for (int at = 0; at < typed.length; at++) {
+      String word = typed[at];
+      boolean last = at == typed.length - 1;
+      Predicate<String> found = term -> last && term.startsWith(word);
+      Predicate<String> orTypo = withTypos ? found.or(OneTypo.likely(word)) : found;
+      IntPredicate form = last && unfinished ? _ -> false : formOf(words.get(at));
+      all = all.and(has(orTypo, dataset).or(product -> titleHas(product, form)));
+    }
+    return all;
   }
 
   /**
@@ -63,28 +65,24 @@ record TypedWords(List<Integer> words, boolean unfinished) {
         .mapToObj(
             at -> {
               String singular = Vocabulary.spell(2 * Vocabulary.stem(words.get(at)));
-              return hasNearly(typed[at].startsWith(singular) ? singular : typed[at], dataset);
+              return has(
+                  OneTypo.atStart(typed[at].startsWith(singular) ? singular : typed[at]), dataset);
             })
         .reduce(needsEveryWord ? Predicate::and : Predicate::or)
         .orElseThrow();
   }
 
-  private static Predicate<Product> hasNearly(String typed, Dataset dataset) {
-    var typos = new StringJoiner("|");
-    for (int at = 0; at < typed.length(); at++) {
-      String before = typed.substring(0, at);
-      typos.add(before + ".?" + typed.substring(at + 1)).add(before + "." + typed.substring(at));
-      if (at + 1 < typed.length()) {
-        typos.add(before + typed.charAt(at + 1) + typed.charAt(at) + typed.substring(at + 2));
-      }
-    }
-    Pattern pattern = Pattern.compile(typos.toString());
-    var known = new HashMap<Integer, Boolean>();
-    IntPredicate near =
-        word ->
-            known.computeIfAbsent(word, _ -> pattern.matcher(Vocabulary.spell(word)).lookingAt());
+  private static Predicate<Product> has(Predicate<String> wanted, Dataset dataset) {
+    IntPredicate inTitle = eachOnce(word -> wanted.test(Vocabulary.spell(word)));
+    IntPredicate described = eachOnce(word -> wanted.test(Vocabulary.spell(word) + "x"));
     return product ->
-        titleHas(product, near) || Arrays.stream(dataset.descriptionOf(product)).anyMatch(near);
+        titleHas(product, inTitle)
+            || Arrays.stream(dataset.descriptionOf(product)).anyMatch(described);
+  }
+
+  private static IntPredicate eachOnce(IntPredicate test) {
+    var known = new HashMap<Integer, Boolean>();
+    return word -> known.computeIfAbsent(word, test::test);
   }
 
   private static IntPredicate formOf(int word) {

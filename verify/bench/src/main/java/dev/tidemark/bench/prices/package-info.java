@@ -38,7 +38,7 @@
  *
  * <p>Every answer's version and hits are checked against the generator's own record of writes, at
  * the answer's {@code through}. A scan checks the total, facets and page of 2% of them, or 0.2% at
- * full size. It does not work out scores, or which rows a loosened {@code query} adds. At the end,
+ * full size. It does not work out scores, or a {@code query}'s tiers after the first. At the end,
  * every row is read from every entry.
  *
  * <p>{@code prices} adds these guards:

@@ -13,9 +13,6 @@ import tools.jackson.databind.JsonNode;
 final class ShopCheck {
   private static final int ROWS_AT_ONCE = 50_000;
 
-  /** A query loosens until it has so many rows. */
-  private static final int ENOUGH = 10;
-
   private record Place(double key, String id) {}
 
   private final Shop shop;
@@ -28,6 +25,10 @@ final class ShopCheck {
   private long sure;
   private long possible;
   private final int[][] counts;
+
+  /** The same for the rows that only may match. */
+  private final int[][] maybeMore;
+
   private final TreeSet<Place> first =
       new TreeSet<>(Comparator.comparingDouble(Place::key).thenComparing(Place::id));
   private double worstKey = Double.POSITIVE_INFINITY;
@@ -41,6 +42,7 @@ final class ShopCheck {
     mustMatch = words == null ? _ -> true : words.sure(shop);
     mayMatch = words == null || !words.isQuery() ? mustMatch : words.possible(shop);
     counts = new int[ask.hasFacets() ? Shop.FACETS.size() : 0][Shop.BRANDS];
+    maybeMore = new int[counts.length][Shop.BRANDS];
   }
 
   /** Says what is wrong with each wrong answer. All share one pass over the rows. */
@@ -68,6 +70,15 @@ final class ShopCheck {
         count(from + at, item);
       } else if (mayMatch.test(item)) {
         possible++;
+        addTo(maybeMore, item);
+      }
+    }
+  }
+
+  private static void addTo(int[][] counts, Item item) {
+    for (int facet = 0; facet < counts.length; facet++) {
+      for (int value : item.keywords()[facet]) {
+        counts[facet][value]++;
       }
     }
   }
@@ -75,11 +86,7 @@ final class ShopCheck {
   private void count(int row, Item item) {
     sure++;
     possible++;
-    for (int facet = 0; facet < counts.length; facet++) {
-      for (int value : item.keywords()[facet]) {
-        counts[facet][value]++;
-      }
-    }
+    addTo(counts, item);
     if (ask.order != null && ask.order.applyAsDouble(item) <= worstKey) {
       first.add(new Place(ask.order.applyAsDouble(item), Shop.id(row)));
       if (first.size() > ask.offset() + Typing.PAGE) {
@@ -91,7 +98,7 @@ final class ShopCheck {
   private Optional<String> fault(ShopWriter record) {
     long total = answer.path("total").asLong();
     Words words = ask.words;
-    boolean guesses = words != null && words.isQuery() && (words.hasTypo() || sure < ENOUGH);
+    boolean guesses = words != null && words.isQuery() && (words.hasTypo() || sure == 0);
     // What was typed may be a form of another word, and is then not taken for a typo.
     boolean otherWord = words != null && words.hasTypo() && words.mayBeAnotherWord(shop);
     if ((total < sure && !otherWord) || (total > possible && !guesses)) {
@@ -117,7 +124,22 @@ final class ShopCheck {
         return Optional.of("the record has no match like " + hit);
       }
     }
-    return total == sure ? faultOfFacets() : Optional.empty();
+    return total == sure ? faultOfFacets() : guesses ? Optional.empty() : countOutOfBounds();
+  }
+
+  private Optional<String> countOutOfBounds() {
+    for (int facet = 0; facet < counts.length; facet++) {
+      for (JsonNode given : answer.path("facets").path(Shop.FACETS.get(facet))) {
+        String shown = given.path("value").asString();
+        int value =
+            IntStream.range(0, Shop.BRANDS).filter(it -> Shop.keyword(it).equals(shown)).sum();
+        long more = given.path("count").asLong() - counts[facet][value];
+        if (more < 0 || more > maybeMore[facet][value]) {
+          return Optional.of("it counts " + given + ", of " + counts[facet][value] + " sure rows");
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private Optional<String> faultOfFacets() {

@@ -1,5 +1,6 @@
 package dev.tidemark.bench.typing;
 
+import dev.tidemark.bench.check.OneTypo;
 import dev.tidemark.bench.typing.Shop.Item;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Plurals;
@@ -15,6 +16,9 @@ import java.util.function.Predicate;
  * @param meant what was {@code typed}, without its typo
  */
 record Words(String key, String typed, String meant) {
+  /** The fewest letters in a half of a word. */
+  private static final int HALF = 3;
+
   static Words query(String typed) {
     return new Words("query", typed, typed);
   }
@@ -56,16 +60,24 @@ record Words(String key, String typed, String meant) {
                 : word.equals(all.get(at)));
   }
 
-  /** At least the rows that a query finds before it loosens: also by forms, and joined words. */
+  /**
+   * At least the rows of a query's first tier: also by forms, likely typos, joined words and
+   * halves.
+   */
   Predicate<Item> possible(Shop shop) {
     List<String> all = List.of(typed.split(" ", -1));
     List<String> stems = all.stream().map(Words::stem).toList();
+    List<Predicate<String>> typos = all.stream().map(OneTypo::likely).toList();
     return withEach(
         shop,
         all.size(),
         (at, word) ->
             (word.startsWith(stems.get(at)) && stem(word).equals(stems.get(at)))
                 || areEnglishForms(word, all.get(at))
+                || typos.get(at).test(word)
+                || (all.get(at).length() >= 2 * HALF
+                    && word.regionMatches(0, all.get(at), 0, HALF - 1)
+                    && all.get(at).startsWith(stem(word)))
                 || word.startsWith(all.get(at) + (at + 1 < all.size() ? stems.get(at + 1) : ""))
                 || (at > 0 && word.contains(all.get(at - 1) + stems.get(at))));
   }

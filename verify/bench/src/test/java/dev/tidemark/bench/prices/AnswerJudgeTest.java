@@ -127,14 +127,14 @@ class AnswerJudgeTest {
   }
 
   @Test
-  void aQueryMustFindEveryRowAndLoosenOnlyForFew() {
+  void aQueryMustFindEveryRowAndLoosenOnlyForNone() {
     var typed = new TypedWords(List.of(0), true);
     var query =
         new ShopSearch(
             "query", typed, List.of(), ShopSearch.Range.ALL, ShopSearch.Order.RELEVANCE, false);
     assertThat(wrongIn(query)).isEmpty();
     wrongIn(query, json -> json.put("total", json.path("total").asInt() - 1));
-    assertThat(wrongIn(query, json -> json.put("matched", "with_typos")))
+    assertThat(wrongIn(query, json -> json.put("matched", "some_words")))
         .isEqualTo(Map.of("total", 2L));
   }
 

@@ -19,9 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
+import org.apache.lucene.util.automaton.Operations;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,6 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
  * every version, so that a test can answer from the wrong one.
  */
 final class NaiveShop {
+  private static final Map<String, Automaton> NEAR = new ConcurrentHashMap<>();
+
   private final List<TreeMap<String, ObjectNode>> versions = new ArrayList<>();
 
   /** Change 1 loads it. */
@@ -60,13 +67,14 @@ final class NaiveShop {
     return newest();
   }
 
-  /** A query is never loosened, and gives every match the same score. */
+  /** A query has only its first tier, and scores 2, or 1 with typos. */
   SearchResponse search(SearchRequest request, long through) {
     Stream<Map.Entry<String, ObjectNode>> found =
         versions.get((int) through).entrySet().stream()
             .filter(row -> request.ids() == null || request.ids().contains(row.getKey()))
             .filter(row -> request.filter().stream().allMatch(it -> passes(row.getValue(), it)))
-            .filter(row -> request.query() == null || hasWords(row.getValue(), request.query()));
+            .filter(
+                row -> request.query() == null || hasWords(row.getValue(), request.query(), true));
     for (Sort sort : request.sort()) {
       int sign = sort.order() == Sort.Order.DESC ? -1 : 1;
       found =
@@ -74,11 +82,20 @@ final class NaiveShop {
               Comparator.comparingDouble(
                   row -> sign * row.getValue().path(sort.field()).asDouble()));
     }
-    List<Map.Entry<String, ObjectNode>> matches = found.toList();
+    ToIntFunction<Map.Entry<String, ObjectNode>> score =
+        row ->
+            request.query() == null ? 0 : hasWords(row.getValue(), request.query(), false) ? 2 : 1;
+    List<Map.Entry<String, ObjectNode>> matches =
+        found.sorted(Comparator.comparingInt(score).reversed()).toList();
     List<Hit> hits =
         matches.stream()
             .limit(request.limit())
-            .map(row -> new Hit(row.getKey(), 0, new RawJson(Json.write(row.getValue()))))
+            .map(
+                row ->
+                    new Hit(
+                        row.getKey(),
+                        score.applyAsInt(row),
+                        new RawJson(Json.write(row.getValue()))))
             .toList();
     var facets = new HashMap<String, List<FacetCount>>();
     for (String field : request.facets().stream().map(Facet::field).toList()) {
@@ -101,7 +118,9 @@ final class NaiveShop {
         null,
         null,
         null,
-        SearchResponse.Matched.ALL_WORDS,
+        matches.stream().anyMatch(row -> score.applyAsInt(row) == 1)
+            ? SearchResponse.Matched.WITH_TYPOS
+            : SearchResponse.Matched.ALL_WORDS,
         null);
   }
 
@@ -114,7 +133,7 @@ final class NaiveShop {
             && value.asDouble() <= bounds.path("lte").asDouble(Double.MAX_VALUE);
   }
 
-  private static boolean hasWords(ObjectNode row, String query) {
+  private static boolean hasWords(ObjectNode row, String query, boolean withTypos) {
     String text =
         " " + row.path("title").asString() + " " + row.path("description").asString() + " ";
     List<String> words = List.of(query.split(" ", -1));
@@ -122,6 +141,21 @@ final class NaiveShop {
         .allMatch(
             word ->
                 Pattern.compile(" " + word.replaceFirst("s$", "") + "s? ").matcher(text).find()
-                    || (word.equals(words.getLast()) && text.contains(" " + word)));
+                    || (word.equals(words.getLast()) && text.contains(" " + word))
+                    || (withTypos
+                        && Stream.of(text.strip().split(" ", -1))
+                            .anyMatch(term -> isTypo(word, term))));
+  }
+
+  /** One edit after the first letter, of the singular or the plural. */
+  private static boolean isTypo(String word, String term) {
+    String singular = word.replaceFirst("s$", "");
+    return term.startsWith(word.substring(0, 1))
+        && Stream.of(singular, singular + "s")
+            .map(
+                form ->
+                    NEAR.computeIfAbsent(
+                        form, _ -> new LevenshteinAutomata(form, true).toAutomaton(1)))
+            .anyMatch(near -> Operations.run(near, term));
   }
 }

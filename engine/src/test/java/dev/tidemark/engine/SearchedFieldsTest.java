@@ -1,0 +1,84 @@
+package dev.tidemark.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.api.Boost;
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Only the fields that a search looks in shape its scores. */
+class SearchedFieldsTest extends ShelfTest {
+  private static final List<String> TITLES =
+      List.of("organic pears", "plain pears", "plain apples", "plain organics", "organ stool");
+
+  /** A summary leaves out the keywords of a collection with vectors. */
+  @BeforeEach
+  void haveNoVectors() throws IOException {
+    List<Field> fields =
+        shelf.spec().fields().stream().filter(field -> field.type() != FieldType.VECTOR).toList();
+    var rules = new BuildRules(CreateRequest.of(4, 1, fields).toSpec("shop"), 0, 1 << 26, 1 << 20);
+    shelf.close();
+    shelf = new Shelf(Engine.configured(), rules, folder);
+  }
+
+  /** The notes have more common words than a summary lists, too. */
+  @ParameterizedTest
+  @CsvSource({"brand, 1", "notes, 1500"})
+  void whateverAnotherFieldHolds(String other, int words) throws IOException {
+    load(400, n -> "'title':'%s'".formatted(TITLES.get(n % 17 % 5)));
+    List<List<Hit>> before = searchTitles();
+
+    load(
+        400,
+        n ->
+            "'title':'%s','%s':'organic=false apples organza %s'"
+                .formatted(TITLES.get(n % 17 % 5), other, manyWords(n % 3, words)));
+    assertThat(searchTitles()).isEqualTo(before);
+  }
+
+  @Test
+  void aWordThatEveryRowHasKeepsItsBoosts() throws IOException {
+    load(5_000, "'title':'organic pears','rev':%d"::formatted);
+    SearchRequest request = SearchRequest.builder().query("organic").boost(Boost.of("rev")).build();
+    assertThat(shelf.search(shelf.slice(), request).hits()).map(Hit::id).startsWith("r4999");
+  }
+
+  private static String manyWords(int set, int count) {
+    return String.join(" ", IntStream.range(0, count).mapToObj(n -> "w" + set + "x" + n).toList());
+  }
+
+  private List<List<Hit>> searchTitles() {
+    var inTitle =
+        SearchRequest.builder().weights(Map.of("title", 1.0)).select(List.of()).limit(400);
+    SearchRequest text = inTitle.build().toBuilder().text("organic pears").build();
+    var requests = new ArrayList<>(List.of(text));
+    for (String query : List.of("organic", "organic apples", "orga", "plain orgnic ")) {
+      requests.add(inTitle.query(query).build());
+    }
+    return requests.stream().map(request -> shelf.search(shelf.slice(), request).hits()).toList();
+  }
+
+  private void load(int count, IntFunction<String> fields) throws IOException {
+    shelf.seal(
+        rows(
+            IntStream.range(0, count)
+                .mapToObj(n -> "{'id':'r%d',%s}".formatted(n, fields.apply(n)))
+                .toArray(String[]::new)));
+    shelf.compact(_ -> true, shelf.spec().allShards(), true);
+    shelf.summarize();
+  }
+}
