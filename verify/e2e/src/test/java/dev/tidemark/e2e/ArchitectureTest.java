@@ -44,7 +44,7 @@ class ArchitectureTest {
     "client,      model api",
     "engine,      model api",
     "wire,        model core",
-    "sim,         model core",
+    "sim,         model core wire coordinator",
     "coordinator, model core wire store",
     "worker,      model core wire store api engine",
     "node,        model core wire store api engine",

@@ -73,7 +73,7 @@ final class Log {
       old.after(0, () -> old.after(unawareMs, old::stepDownIfDeposed));
     }
     if (sim.dice.chance(0.5)) {
-      catalog = new Catalog(catalog.image()); // This member started from a snapshot.
+      catalog = new Catalog(Encoded.snapshot(catalog)); // This member started from a snapshot.
     }
     chosen.handle(chosen::restartPlanner);
   }
@@ -125,7 +125,8 @@ final class Log {
         });
   }
 
-  private void commit(RecordBatch batch, Consumer<Boolean> outcome) {
+  private void commit(RecordBatch planned, Consumer<Boolean> outcome) {
+    RecordBatch batch = Encoded.logged(planned);
     boolean accepted = catalog.apply(batch);
     if (accepted && sim.restored) {
       batch.records().forEach(record -> sim.trace("log", record::toString));

@@ -166,7 +166,7 @@ public final class ModelRun {
     if (trial.calls() >= backUpAtCall) {
       backUpAtCall = Integer.MAX_VALUE;
       Runnable end = trial.beginBackup();
-      backup = sim.log.catalog.image();
+      backup = Encoded.snapshot(sim.log.catalog);
       if (processesRunOn) {
         backup.collections().forEach(state -> sim.store.kept.addAll(state.files()));
         sim.workers.forEach(worker -> worker.keepsJobs = true);

@@ -58,7 +58,11 @@ abstract class Peer extends SimProcess {
         name,
         to.name,
         message,
-        sent -> sim.network.send(this, to, () -> to.handle(() -> to.receive(name, sent))));
+        sent ->
+            sim.network.send(
+                this,
+                to,
+                () -> to.handle(() -> to.receive(name, Encoded.sent(sent, FromPeer.class)))));
   }
 
   /** Calls the leader. As messages are lost and repeated, any number of answers may come. */
@@ -72,8 +76,8 @@ abstract class Peer extends SimProcess {
     Runnable serve =
         () ->
             to.call(
-                call,
-                value -> back.accept(() -> reply.accept(value)),
+                Encoded.sent(call, Call.class),
+                value -> back.accept(() -> reply.accept(Encoded.sent(value, call.replyType()))),
                 why -> back.accept(() -> refusal.accept(why)));
     sim.network.send(this, to, () -> to.handle(serve));
   }

@@ -13,9 +13,14 @@ public final class Seeds {
   /** What a seed stands for. */
   public enum Kind {
     /**
-     * {@link #LOADED} if it ends in 49 or 99, {@link #PACKED} in 74, and otherwise {@link #FAULTS}.
+     * {@link #WITHOUT_TAILS} if it ends in 49, 74 or 99 or is a multiple of 5, {@link
+     * #PACKED_TAILS} if it ends in 24, and otherwise {@link #TAILS}.
      */
     USUAL,
+    /**
+     * {@link #LOADED} if it ends in 49 or 99, {@link #PACKED} in 74, and otherwise {@link #FAULTS}.
+     */
+    WITHOUT_TAILS,
     /** A {@link RandomRun}. */
     FAULTS,
     /** A {@link LoadedRun}. */
@@ -59,26 +64,34 @@ public final class Seeds {
       String summary,
       @Nullable Throwable failure) {}
 
+  /** What a seed is, if {@code kind} mixes others. */
+  static Kind resolve(long seed, Kind kind) {
+    if (kind != Kind.USUAL && kind != Kind.WITHOUT_TAILS) {
+      return kind;
+    } else if (seed % LOADED_EVERY == LOADED_EVERY - 1) {
+      return Kind.LOADED;
+    } else if (seed % 100 == 74) {
+      return Kind.PACKED;
+    } else if (kind == Kind.WITHOUT_TAILS || seed % 5 == 0) {
+      return Kind.FAULTS;
+    }
+    return seed % 100 == 24 ? Kind.PACKED_TAILS : Kind.TAILS;
+  }
+
   /**
    * Runs one seed. {@code tracer}, if there is one, is given a line for everything that happens.
    */
-  public static Outcome run(long seed, @Nullable Consumer<String> tracer) {
-    return run(seed, Kind.USUAL, tracer);
-  }
-
-  /** The same, for any kind of run. */
-  public static Outcome run(long seed, Kind kind, @Nullable Consumer<String> tracer) {
+  public static Outcome run(long seed, Kind wanted, @Nullable Consumer<String> tracer) {
+    Kind kind = resolve(seed, wanted);
     if (kind == Kind.CALLS || kind == Kind.TAIL_CALLS) {
       var run = new CallsRun(seed, kind == Kind.TAIL_CALLS);
       return run(seed, run.sim, run::run, tracer);
     }
-    if (kind == Kind.LOADED || (kind == Kind.USUAL && seed % LOADED_EVERY == LOADED_EVERY - 1)) {
+    if (kind == Kind.LOADED) {
       var run = new LoadedRun(seed);
       return run(seed, run.sim, run::run, tracer);
     }
-    if (kind == Kind.PACKED
-        || kind == Kind.PACKED_TAILS
-        || (kind == Kind.USUAL && seed % 100 == 74)) {
+    if (kind == Kind.PACKED || kind == Kind.PACKED_TAILS) {
       var run = new PackedRun(seed);
       run.sim.client.appends = kind == Kind.PACKED_TAILS;
       return run(seed, run.sim, run::run, tracer);
@@ -122,11 +135,6 @@ public final class Seeds {
    * Runs {@code count} seeds from {@code first}, and gives their outcomes one at a time, in any
    * order.
    */
-  public static void run(long first, long count, int threads, Consumer<Outcome> each) {
-    run(first, count, Kind.USUAL, threads, each);
-  }
-
-  /** The same, for any kind of run. */
   public static void run(long first, long count, Kind kind, int threads, Consumer<Outcome> each) {
     var next = new AtomicLong(first);
     try (var pool = Executors.newFixedThreadPool(threads)) {

@@ -261,7 +261,10 @@ final class SimCoordinator extends SimProcess {
 
     private void carry(Peer peer, ToPeer message) {
       SimCoordinator self = SimCoordinator.this;
-      sim.network.send(self, peer, () -> peer.handle(() -> peer.receive(self, message)));
+      sim.network.send(
+          self,
+          peer,
+          () -> peer.handle(() -> peer.receive(self, Encoded.sent(message, ToPeer.class))));
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,6 +16,7 @@ class SeedsTest {
     Seeds.run(
         Long.getLong("sim.first", 0),
         Long.getLong("sim.seeds", 100),
+        Seeds.Kind.WITHOUT_TAILS,
         Runtime.getRuntime().availableProcessors(),
         outcome -> {
           if (outcome.failure() != null) {
@@ -22,7 +24,9 @@ class SeedsTest {
           }
         });
 
-    assertThat(failures).as("replay one with: tidemark simulate --trace --seed SEED").isEmpty();
+    assertThat(failures)
+        .as("replay one with: tidemark simulate --no-tails --trace --seed SEED")
+        .isEmpty();
   }
 
   @Test
@@ -58,16 +62,25 @@ class SeedsTest {
   }
 
   @Test
-  void aSeedReplaysExactly() {
+  void mostUsualSeedsUseTails() {
+    assertThat(LongStream.range(0, 100).mapToObj(seed -> Seeds.resolve(seed, Seeds.Kind.USUAL)))
+        .contains(Seeds.Kind.FAULTS, Seeds.Kind.LOADED, Seeds.Kind.PACKED, Seeds.Kind.PACKED_TAILS)
+        .filteredOn(Seeds.Kind.TAILS::equals)
+        .hasSizeGreaterThan(70);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHOUT_TAILS", "TAILS"})
+  void aSeedReplaysExactly(Seeds.Kind kind) {
     for (long seed = 0; seed < 10; seed++) {
       var first = new ArrayList<Integer>();
       var second = new ArrayList<Integer>();
 
-      Seeds.Outcome outcome = Seeds.run(seed, line -> first.add(line.hashCode()));
+      Seeds.Outcome outcome = Seeds.run(seed, kind, line -> first.add(line.hashCode()));
 
-      assertThat(Seeds.run(seed, line -> second.add(line.hashCode()))).isEqualTo(outcome);
+      assertThat(Seeds.run(seed, kind, line -> second.add(line.hashCode()))).isEqualTo(outcome);
       assertThat(second).isEqualTo(first).isNotEmpty();
-      assertThat(Seeds.run(seed, null)).as("without a trace").isEqualTo(outcome);
+      assertThat(Seeds.run(seed, kind, null)).as("without a trace").isEqualTo(outcome);
     }
   }
 

@@ -52,8 +52,12 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--tails",
-      description = "Small writes go to tails. Give it alone, or with --calls.")
+      description =
+          "Small writes go to tails in every seed, not three in four. Alone, or with --calls.")
   boolean tails;
+
+  @Option(names = "--no-tails", description = "Small writes go to workers in every seed.")
+  boolean noTails;
 
   @Option(
       names = "--sleepers",
@@ -88,13 +92,13 @@ final class SimulateCommand implements Callable<Integer> {
       measure(out);
       return 0;
     }
-    if (Stream.of(loaded, packed, calls, drafts, patches, sleepers, tails && !calls)
+    if (Stream.of(loaded, packed, calls, drafts, patches, sleepers, noTails, tails && !calls)
             .filter(given -> given)
             .count()
         > 1) {
       throw new ParameterException(
           command.commandLine(),
-          "give only one of --loaded, --packed, --calls, --drafts, --patches, --sleepers and --tails, or else --calls with --tails");
+          "give only one of --loaded, --packed, --calls, --drafts, --patches, --sleepers, --no-tails and --tails, or else --calls with --tails");
     }
     Seeds.Kind kind =
         loaded
@@ -109,7 +113,9 @@ final class SimulateCommand implements Callable<Integer> {
                             ? Seeds.Kind.PATCHES
                             : tails
                                 ? Seeds.Kind.TAILS
-                                : sleepers ? Seeds.Kind.SLEEPERS : Seeds.Kind.USUAL;
+                                : sleepers
+                                    ? Seeds.Kind.SLEEPERS
+                                    : noTails ? Seeds.Kind.WITHOUT_TAILS : Seeds.Kind.USUAL;
     long startNanos = System.nanoTime();
     if (trace) {
       Seeds.Outcome outcome = Seeds.run(seed, kind, out::println);
