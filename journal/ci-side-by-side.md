@@ -38,3 +38,20 @@ That should take the busy steps' 2 to 3 minutes plus the cluster tests. With und
 Stand-in steps showed the order, a failed and a killed step, and the run on two cores. With JUnit's dry run, the five Java steps selected exactly the 327 classes of `./tidemark test` and the 13 of `-Pslow`.
 
 The closing count now comes from Maven's output. It came from Surefire's files, where a class's slow run overwrote the report of its other tests.
+
+## A cap on clusters, and set-up that retries
+
+CI refused four of eight submissions, each time for another test. About 480 tests use real processes or timers, so one failure in 700 of them fails half of all runs. Two causes were in the harness.
+
+**Nothing bounded the clusters.** Eight JVMs ran one each, or three in five of the classes, beside five of the Kafka tests and four groups of coordinators. So the load on a test depended on which others happened to overlap it. Now a named pipe holds one byte for every three cores, as make's job server does, and whatever runs a cluster takes one first. `ClusterSlots` does that for each cluster test, and the other steps take a fixed number.
+
+| option | outcome |
+| --- | --- |
+| Fewer JVMs | It leaves the peaks, and idles the machine between them. |
+| A slot for each `LocalCluster` | A test with two clusters would wait while it holds one, and inside its own deadlines. It would also put a matter of tests into the product. |
+| File locks | They survive a killed JVM, which the pipe does not. But the shell's and Java's locks do not see each other, and waiters must poll. A killed JVM fails the run anyway. |
+| A slot for each of the coordinators' tests | Hundreds of quick tests would each queue behind a slow class. |
+
+A third of the cores is a judgement, and was not tuned. The idle cluster that each JVM shares among its tests has no slot.
+
+**Calls that only prepared a test failed it on one retryable refusal.** `SetUp` marks them, and `Http` then repeats them under one idempotency key. Set-up methods are marked by themselves. We did not let `ok()` retry, since many of its calls are the ones under test, such as a write during an outage.

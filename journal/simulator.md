@@ -97,3 +97,11 @@ The time for each seal was 2.2 ms before the last two, and 1.3 to 2.5 ms after. 
 on a machine with a load of 40 to 150, so it shows no more than an upper bound. 4,000 seals a second
 needs under 0.25 ms. The run of 1,000 nodes and 12,000 collections did not finish in eight minutes
 there, so the simulator has not shown the growth target to be met.
+
+## Tails in most seeds, and the real encodings
+
+Of CI's 3,800 seeds, 3,000 never used a tail, though nearly every real write goes to one. And values passed between simulated processes as the same objects, so a field that the codec dropped could fail no seed.
+
+Now 77 seeds in 100 use tails, and `--no-tails` gives the earlier mix, which `SeedsTest` keeps. Messages and calls between peers and coordinators, committed batches, snapshots and backups are all encoded and decoded (`Encoded`). Searches between nodes are not, since the engine is a model. Nor is the real log used: Ratis owns its threads.
+
+On a busy machine, 100 seeds with tails took 392 s of CPU with the encodings and 341 s without, in one run each. The first 1,000 seeds showed no bug.

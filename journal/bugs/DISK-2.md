@@ -4,14 +4,10 @@
 
 **How it showed.** After one flipped bit, a node gave wrong totals, and status had no problem.
 
-**Cause.** Nothing read a mapped file again.
+**Cause.** Searches read mapped files, whose pages a disk can change at any time.
 
-**Fix.** `FileVerifier` reads all loaded files at 128 MiB/s, with 5 s between rounds. At a bad one, each view that has it takes no more searches. The object is freed and loaded again, and the views are opened from nothing, since their marks and patched rows may come from the damage (`Reloads`). Mending the file in place would have kept those.
+**First fix, in 0.6.0.** A thread read all loaded files at 128 MiB/s, and a bad one was loaded again. Answers were still wrong until it reached that file: for 5 s, and about 8 s for each GiB loaded. A delete by filter could make such an answer last ([DISK-6](DISK-6.md)).
 
-**Cost.** Up to 128 MiB/s of checksumming on each node. A file that is deleted under a running node counts as bad too.
+**Fix.** A node searches [only copies in memory](../copies-in-memory.md), which it has checked. That entry has the options and the cost.
 
-**Test.** `DamagedFilesTest` and `ReloadsTest`.
-
-**The window that is left.** Answers can be wrong until the round reaches the file: 5 s, and about 8 s for each GiB loaded. A search reads mapped pages directly, and a page can change between any check and that read. Only copying and checking the bytes at every read would close the window, or keeping all objects in memory that no file backs. Neither was built, and neither would help an own engine, which reads its files itself.
-
-**Checked by** a model that did not write this argument. It holds for searches, but left out three things. A delete by filter made a wrong answer last, which is fixed as [DISK-6](DISK-6.md). With fs-verity the kernel checks each page as it comes from the disk, also for an own engine, where the file system has it. And an entry could compare two copies' answers, at twice the work. Neither was tried, so this is an open bug and no limit. `DamagedFilesTest.noOtherSearchAnswersFromThem` is expected to fail.
+**Test.** `DamagedFilesTest` damages, zeroes, cuts and deletes the loaded files, takes the objects from the store too, and requires the right answer at once. Its predecessor accepted a refusal, and raced with the verifier, so it passed with or without the bug. `ProcessEngineTest` and `EngineFilesTest` cover own engines.

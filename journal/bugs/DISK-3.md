@@ -6,7 +6,7 @@
 
 **Cause.** The JVM reports such a read as an `InternalError`, which passed the code that replies and releases the slices.
 
-**Fix.** Whatever owes a reply or a release gives it on an `Error` too: searches, loads, frees, and the handlers of HTTP and the wire. Such a search also has all files [verified](DISK-2.md) at once.
+**Fix.** Whatever owes a reply or a release gives it on an `Error` too: searches, loads, frees, and the handlers of HTTP and the wire. Since 0.7.0 a search [reads no file](DISK-2.md).
 
 **Cost.** None.
 

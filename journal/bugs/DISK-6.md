@@ -12,4 +12,4 @@
 
 **Cost.** A delete costs a checksum pass over the searched copies, mostly from the page cache, and has 30 s for it. Deletes that come together share passes. At first each 1,000 matches cost one: see [DISK-8](DISK-8.md).
 
-**Test.** `DamagedFilesTest.aSearchThatAWriteIsMadeOfTakesNothingFromThem`.
+**Since 0.7.0** [no search reads a file](../copies-in-memory.md), and this verification is gone. `DamagedFilesTest` covers every search.

@@ -13,3 +13,5 @@
 **Cost.** One more search for each delete. The largest page takes about 35 MB of heap on its nodes, among the large searches. While a cluster has nodes of both releases, pages can still be short.
 
 **Tests.** `LargeDeleteTest` counts the bytes that a real node reads for 49,990 matches. Without the fix that was 50 passes over its files. `IdListingTest` has long ids, and a node that stops at 1,000.
+
+**Since 0.7.0** [nothing is verified](../copies-in-memory.md), and `LargeDeleteTest` requires that no file is read. The long pages stay, since each page goes through all the matches.
