@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
  */
 class CountedLooseningTest extends ShelfTest {
   /** What this test's searches gave in release 0.6.0. */
-  private static final long CHECKSUM_OF_PARTS = 2_318_754_783L;
+  private static final long CHECKSUM_OF_PARTS = 3_577_334_753L;
 
   private static final List<String> WORDS =
       List.of(
@@ -48,15 +49,16 @@ class CountedLooseningTest extends ShelfTest {
                 n ->
                     parser.row(
                         "r" + n,
-                        Map.of(
-                            "title",
-                            words(5, WORDS.size() - 1, 2),
-                            "brand",
-                            n % 40 == 0 ? "rare" : "linen",
-                            "rev",
-                            (long) random.nextInt(30),
-                            "look",
-                            vector())))
+                        new TreeMap<>(
+                            Map.of(
+                                "title",
+                                words(5, WORDS.size() - 1, 2),
+                                "brand",
+                                n % 40 == 0 ? "rare" : "linen",
+                                "rev",
+                                (long) random.nextInt(30),
+                                "look",
+                                vector()))))
             .toList());
     shelf.summarize();
   }
