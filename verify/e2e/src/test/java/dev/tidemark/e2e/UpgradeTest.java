@@ -167,7 +167,7 @@ class UpgradeTest {
    */
   private static void checkShops(TidemarkClient client, String names) {
     Map<String, Long> before = Map.of("a", 1L, "b", 2L, "c", 3L);
-    for (String name : names.split(" ")) {
+    for (String name : names.split(" ", -1)) {
       Map.of("", Map.of("a", 10L, "c", 3L, "d", 4L), "/copy", before, "/empty", Map.of("z", 26L))
           .forEach(
               (draft, rows) ->

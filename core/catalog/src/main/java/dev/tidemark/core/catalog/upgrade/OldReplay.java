@@ -9,7 +9,6 @@ import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Counters;
 import dev.tidemark.core.catalog.collection.Draft;
-import dev.tidemark.core.catalog.collection.MovedPositions;
 import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.catalog.collection.Step;
 import dev.tidemark.core.catalog.collection.Transfer;
@@ -114,7 +113,7 @@ record OldReplay(Catalog catalog, int format) {
                 r.external(),
                 r.written()));
         if (get(r.collection()).spec().opaque()) {
-          edit(r.collection(), edit -> edit.replaceSeals(seal -> seal.with((MovedPositions) null)));
+          edit(r.collection(), edit -> edit.replaceSeals(OldReplay::withoutPositions));
         }
       }
       case CatalogRecord.Appended r ->
@@ -168,6 +167,11 @@ record OldReplay(Catalog catalog, int format) {
           seal.number(), seal.segments(), transfer, seal.followed(), seal.alterations(), null);
     }
     return seal;
+  }
+
+  private static Waiting.Seal withoutPositions(Waiting.Seal seal) {
+    return new Waiting.Seal(
+        seal.number(), seal.segments(), seal.transfer(), seal.followed(), seal.alterations(), null);
   }
 
   private static CatalogRecord.Write unscoped(CatalogRecord.Write write) {
