@@ -54,7 +54,6 @@ public final class Drafts {
   private final HeldWrites heldWrites;
   private final List<Pending> pending = new ArrayList<>();
   private final Wakes wakes;
-  private final Consumer<CollectionRuntime> drop;
 
   private long tickedAt;
 
@@ -70,7 +69,7 @@ public final class Drafts {
     this.planner = planner;
     this.runtimes = runtimes;
     this.statuses = statuses;
-    this.drop = drop;
+
     this.heldWrites = new HeldWrites(this::publishHolds, planner.settings().waitingBytes());
     this.checkpoints = new Checkpoints(planner, runtimes);
     this.carryOver = new CarryOver(planner, runtimes);
