@@ -80,18 +80,20 @@ record Acknowledgements(Supplier<Optional<String>> lease, @Nullable Archive arch
         () -> {
           CompletableFuture<R> outcome = answer.get();
           return outcome
-              .handle(this::awaitArchive)
-              .thenCompose(archived -> archived)
+              .handle(Acknowledgements::vouches)
+              .thenCompose(this::awaitArchiveIf)
               .thenCompose(_ -> underLease(kind, () -> outcome));
         });
   }
 
   /** A repeat or a final refusal, such as {@code duplicate}, vouches for an earlier change. */
-  private CompletableFuture<?> awaitArchive(@Nullable Object reply, @Nullable Throwable failure) {
-    boolean vouches =
-        failure == null
-            ? !(reply instanceof Call.Admitted admitted && admitted.saved() == null)
-            : !Failures.refusal(failure).code().retryable();
+  private static boolean vouches(@Nullable Object reply, @Nullable Throwable failure) {
+    return failure == null
+        ? !(reply instanceof Call.Admitted admitted && admitted.saved() == null)
+        : !Failures.refusal(failure).code().retryable();
+  }
+
+  private CompletableFuture<?> awaitArchiveIf(boolean vouches) {
     return archive != null && vouches ? archive.awaitCommitted() : completedFuture(true);
   }
 
