@@ -2207,7 +2207,7 @@ components:
         length: {$ref: '#/components/schemas/Count'}
         crc32c: {description: As a signed number., type: integer, format: int32}
         charge:
-          description: In an opaque collection, the bytes of memory that it takes once loaded.
+          description: In an opaque collection, the bytes of memory that it takes once loaded, its file included.
           $ref: '#/components/schemas/Count'
         logged:
           description: Its bytes in base64, while it is in the catalog's log and has no file.

@@ -87,7 +87,7 @@ public final class CellRouter implements HttpService {
                             collection,
                             search.request(),
                             search.waitedMs(),
-                            search.verified()),
+                            search.listsIds()),
                     CellProtocol.Searched::home)
                 .thenApply(CellProtocol.Searched::response));
   }

@@ -10,14 +10,14 @@ import java.util.function.BooleanSupplier;
  * @param request has not been checked against its collection
  * @param waitedMs how much of its timeout went on waiting for that turn
  * @param hungUp whether its client has gone, which any thread may ask
- * @param verified whether it is for a delete by filter, whose answer is an {@link IdListing}
+ * @param listsIds whether it is for a delete by filter, whose answer is an {@link IdListing}
  */
 public record ClientSearch(
     String collection,
     SearchCall request,
     long waitedMs,
     BooleanSupplier hungUp,
-    boolean verified) {
+    boolean listsIds) {
   public ClientSearch(
       String collection, SearchCall request, long waitedMs, BooleanSupplier hungUp) {
     this(collection, request, waitedMs, hungUp, false);

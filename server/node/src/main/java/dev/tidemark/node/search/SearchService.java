@@ -106,7 +106,7 @@ public final class SearchService {
     if (pinned != null && !pinned.node().equals(wire.id())) {
       return forwarder.toPin(pinned.node(), collection, request);
     }
-    return new Admitted(collection, request, pinned, true, search.hungUp(), search.verified())
+    return new Admitted(collection, request, pinned, true, search.hungUp(), search.listsIds())
         .start();
   }
 
