@@ -213,11 +213,15 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   @Test
   void theFormatRisesWithTheFeatureLevelAndNoSooner() throws IOException {
     assertThat(formatsWritten()).containsOnly(5);
-    var raised = new CatalogRecord.LevelRaised(FeatureLevels.SECOND);
-    var batch =
-        new RecordBatch(0, RecordBatch.ANY_TERM, List.of(new CatalogRecord.TermStarted(), raised));
-    assertThat(replica.apply(replica.encode(new LogEntry.Planned(batch)))).isTrue();
+    raiseTo(FeatureLevels.SECOND);
     assertThat(formatsWritten()).containsOnly(6);
+    raiseTo(FeatureLevels.THIRD);
+    assertThat(formatsWritten()).containsOnly(7);
+  }
+
+  private void raiseTo(int level) {
+    var batch = new RecordBatch(replica.position(), List.of(new CatalogRecord.LevelRaised(level)));
+    assertThat(replica.apply(replica.encode(new LogEntry.Planned(batch)))).isTrue();
   }
 
   /** Of a log entry, a snapshot and a backup. */
