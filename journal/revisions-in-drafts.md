@@ -24,6 +24,17 @@ Before the collection's later writes are carried over, one job lays the revision
 
 The job walks only the segments that have marks, reads no value but those of rows that win, and asks the draft's id filters about 4,096 ids at a time. It used to hold every deleted row in a list, and to fetch all the collection's rows. If the catalog shows that no segment has a revision, there is now no job at all.
 
+## What it costs
+
+One run each, on a busy machine, with a million short rows in four shards, one node and one worker:
+
+| the collection's rows | the publish | bytes after it | a replay of 10,000 old prices |
+| --- | --- | --- | --- |
+| no revisions | 0.09 s | 43.8 MB | |
+| each has one | 12.9 s | 52.8 MB | all ignored |
+
+It is one job, and its time was not profiled. At that rate, `tidemark publish` needs a longer `--timeout` than its minute from about 4 million revisions on, and `import --replace` than its five minutes from about 20 million. A job for each shard would be the next step.
+
 ## What went wrong on the way
 
 - **The check against a cut file would have passed.** No node counts a sleeping draft, so its segments' rows stand in, and a deleted row's revision counts as a row there. A draft with one row of 200 would have had 199 more. The share is now taken from the rows beneath what was laid on, once those are rewritten. Patch segments no longer count as rows on either side.

@@ -146,6 +146,15 @@ class ClusterTest(unittest.TestCase):
             self.assertEqual(self.ids(published["change"]), expected)
         self.assertEqual(self.ids(self.client.rollback(self.name, "last")), ["drafted", "late"])
 
+    def test_a_publish_keeps_revisions_unless_it_discards_them(self) -> None:
+        self.client.write(self.name, [{"id": "gone", "_delete": True, "_revision": 9}])
+        for discard, expected in (False, ["drafted"]), (True, ["drafted", "gone"]):
+            draft = self.client.create_draft(self.name, "nightly", "empty")["name"]
+            self.client.write(draft, [{"id": "drafted"}])
+            self.client.publish(self.name, "nightly", discard_revisions=discard, min_rows_share=0)
+            replayed = self.client.write(self.name, [{"id": "gone", "_revision": 5}])
+            self.assertEqual(self.ids(replayed), expected)
+
     def test_sets_the_residency(self) -> None:
         status = self.client.set_residency(self.name, "on_demand")
         self.assertEqual(status["residency"], "on_demand")
