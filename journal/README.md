@@ -75,6 +75,12 @@ Each entry records one design decision: the problem, the options with their numb
 - [A new leader's first second](a-new-leaders-first-second.md): why writes fell behind after an election, turn by turn.
 - [A leader that gives way](giving-way.md): to a member with a quicker disk or better links.
 - [Restarting everything under load](rolling-restart.md): draining a node, and which nodes may stop together.
+- [A lease from the store](a-lease-from-the-store.md): why a leader needs the store every 30 s, and what the model refuted.
+- [Replying from the archive](replying-from-the-archive.md): a lone coordinator waits for the store, and what that costs.
+- [A replacement waits the lease out](outwaiting-the-old-cluster.md): evicting through the store, in place of asking the old coordinators.
+- [A restore is a copy unless told to replace](a-restore-is-a-copy.md): one identity for a service, and who inherits it.
+- [What a drop keeps](what-a-drop-keeps.md): why the restore, and not the drop, guards a move between cells.
+- [One upgrader](one-upgrader.md): old logs, drafts and receipts leave live code.
 
 ## Writes
 
@@ -116,6 +122,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [`prices` at full size](prices-at-full-size.md): what gives way first on 300 nodes.
 - [The cost of a small write](the-cost-of-a-small-write.md): where the CPU goes, shared wake-ups, and a missed target.
 - [Why `tidewell` was dearer and less fresh than in 0.5.0](tidewell-beside-0.5.0.md): guides, compilers and a second commit.
+- [Revisions in drafts](revisions-in-drafts.md): how a rebuild keeps the rows' revisions.
+- [A guess may only stop an import](import-guesses.md): no line is dropped, and no value is chosen.
+- [A home for the small write](a-home-for-the-small-write.md): three interfaces, and the core's modules.
 
 ## The object store
 
@@ -123,8 +132,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [What S3, the SDK and Kubernetes really do](hedges-and-rollouts.md): 409s for hedges, interrupted refreshes, and rollouts by eviction.
 - [Slow saves on an S3 store](saving-on-s3.md) †: which part was the store's, and which ours.
 - [When a worker may delete its own upload](uploads-in-doubt.md) †: only when no change can name it.
-- [Replacing only what is known to be stopped](known-to-be-stopped.md): why silence proves nothing, and what does.
-- [Whose word opens the first cell](whose-word-opens-the-first-cell.md): how a restore keeps the old one closed.
+- [Replacing only what is known to be stopped](known-to-be-stopped.md) †: why silence proves nothing, and what does. See [A replacement waits the lease out](outwaiting-the-old-cluster.md).
+- [Whose word opens the first cell](whose-word-opens-the-first-cell.md) †: how a restore keeps the old one closed. See [A replacement waits the lease out](outwaiting-the-old-cluster.md).
 - [Recording which store, and which backup](recorded-identity.md): a mark in the store, and descent in the catalog.
 - [Putting back one object of a lost file](restoring-lost-objects.md): side files that reads fall back to.
 - [Finding a lost file early, and mending only what is lost](finding-a-loss-early.md): probes of queued files, and rebuilding one index.
@@ -146,12 +155,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [Scores without collection statistics](scores-without-statistics.md) †: why `text` ignores rarity.
 - [One analyzer for every way to write a word](folded-analyzer.md) †: case, accents, codes and scripts. See [Typos, forms, synonyms and sizes that work together](composed-expansions.md).
 - [Typos, forms, synonyms and sizes that work together](composed-expansions.md): how expansions compose, and revisions of analyzers.
-- [A query loosens by counts that it takes itself](loosening-in-rounds.md): why the summary decides no match, and what that costs.
+- [A query loosens by counts that it takes itself](loosening-in-rounds.md) †: why the summary decides no match, and what that costs. See [A query matches by tiers](tiers.md).
 - [Graphs without a second copy of the vectors](vectors-once.md) †: our own HNSW layout.
 - [A query at every keystroke of a large catalogue](searching-while-typing.md): matching from the rarest word, and one dictionary for typos.
 - [The keys of a shop's page](keys-of-a-shops-page.md): a scope as dead rows, promoted rows as a level, and groups as pairs.
 - [Broad filters and facets without a visit to each row](broad-filters-and-facets.md): masks, walks in order, and ordinals that segments share.
 - [Sketches from 128 dimensions, and vectors in 8 bits](smaller-vectors.md): what each saves, and how recall is kept in tight clusters.
+- [A query matches by tiers](tiers.md): no other row changes whether a row matches.
 
 ## The query node
 
@@ -170,13 +180,14 @@ Each entry records one design decision: the problem, the options with their numb
 - [Keeping memory flat](flat-memory.md) †: the heap in a long run. See [Collectors, pauses and who goes first](collectors.md).
 - [Collectors, pauses and who goes first](collectors.md): G1 on nodes, ZGC, the cause of full collections, and control threads.
 - [A new cluster's slow seconds](cold-start.md): what the JVM compiles again.
+- [Searching copies in memory](copies-in-memory.md): why no search reads a file, and what a load costs.
 
 ## Networks, clients and tools
 
 - [Frames on Netty, not gRPC](frames-not-grpc.md) †: the cost of one exchange.
 - [What the wire costs beside the message](wire-overhead.md): idle connections and timers.
 - [Connections name their cluster and their process](who-is-at-the-other-end.md): reused addresses and ids.
-- [A client names its cluster](a-client-names-its-cluster.md): a reused address, cells, and a restore.
+- [A client names its cluster](a-client-names-its-cluster.md) †: a reused address, cells, and a restore. See [A restore is a copy unless told to replace](a-restore-is-a-copy.md).
 - [The HTTP server: Netty on the node's own event loops](http-server.md): against Vert.x, and refusing on the headers.
 - [Clients that take room and do not use it](stalled-clients.md): room for bodies is only lent.
 - [The Java client: transport and hedging](java-client.md) †: hedge on silence. See [Failure at peak, and retries that multiply](failure-at-peak.md).
@@ -225,3 +236,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [Measuring small writes with `prices`](measuring-prices.md): a generator on event loops, a judge of racing patches, and what 0.5.0 holds.
 
 The figures of 0.4.0, 0.5.0 and early builds of 0.6.0 are [kept together](figures-before-0.6.0.md). So is [what the fixes after 367849ef cost](cost-of-the-fixes.md).
+- [Where the time goes at full size](where-the-time-goes.md): each stage of a write beside its limit, and what the machines did meanwhile.
