@@ -16,4 +16,4 @@
 
 **Cost.** At most one more message to each node and worker for each file, and only while status is being read.
 
-**Test.** `LostDisksTest.theArchivesEndIsKnownOnceStatusShowsNoLag` keeps the store failing until the collection is served, so that the first file has everything. Without the fix it failed with the same message. It can miss the bug, if the periodic word falls into the 50 ms or so before the kill.
+**Test.** `LostDisksTest.theArchivesEndIsKnownOnceStatusShowsNoLag` slows the store, so that the first file has everything. Without the fix it failed with the same message in two runs of three. It can miss the bug, if the periodic word falls into the 50 ms or so before the kill. Its first form kept the store down until a search was served, and hung once in 18 loaded runs, before the step under test. We believe that its leader had been starved of time, and such a leader confirms no search until it has looked in the store.

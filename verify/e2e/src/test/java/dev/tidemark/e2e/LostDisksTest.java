@@ -74,7 +74,7 @@ class LostDisksTest {
     }
   }
 
-  /** The archive's first file has every change here, so the lag ends the moment it is written. */
+  /** In a slow store the archive's first file has every change, so the lag ends with that file. */
   @Test
   void theArchivesEndIsKnownOnceStatusShowsNoLag() {
     try (LocalCluster cluster =
@@ -83,17 +83,16 @@ class LostDisksTest {
       List<LocalProcess> group = cluster.processes(Role.COORDINATOR);
       List<LocalProcess> others =
           cluster.processes().stream().filter(each -> !group.contains(each)).toList();
-      Eventually.suffer(
-          others, new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of()));
+      String slow = "p50_ms=700,p99_ms=700";
+      Eventually.suffer(others, new FaultPlan(Set.of(), Set.of(), Map.of(), 0, slow, Map.of()));
       SetUp.run(() -> http.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok());
-      Eventually.holds(() -> http.post(SHOP + "/search", "{}").ok());
       LocalProcess leader = cluster.process(http.get("/v1/cluster").ok().get("leader").asString());
 
-      others.forEach(each -> each.setFaults(FaultPlan.NONE));
       Eventually.holds(
           () -> assertThat(http.get("/v1/cluster").ok().get("archive_lag_ms").asLong()).isZero());
       leader.kill();
       group.forEach(LocalProcess::kill);
+      others.forEach(each -> each.setFaults(FaultPlan.NONE));
       group.forEach(LocalProcess::wipe);
       group.forEach(LocalProcess::start);
 
