@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -261,7 +262,7 @@ record Draft(
     if (!takesRevisions()) {
       return Stream.ofNullable(after(start, entry -> !entry.defines()));
     }
-    return Stream.ofNullable(after(start, entry -> entry.own && !entry.defines()))
+    return Optional.ofNullable(after(start, entry -> entry.own && !entry.defines())).stream()
         .flatMap(own -> withRevisions(own, publish).stream())
         .flatMap(own -> Stream.ofNullable(after(own, entry -> !entry.own && !entry.defines())));
   }
