@@ -1,5 +1,7 @@
 # A query loosens by counts that it takes itself
 
+[Tiers](tiers.md) replace this from feature level 3.
+
 ## The problem
 
 Which rows match must follow from a version's live rows and definition. The summary's counts decided it in [seven places](bugs/FIND-2.md), and a summary has dead rows, is a sample, and is frozen.

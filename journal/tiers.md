@@ -23,7 +23,7 @@ nDCG@10 by `tidemark bench relevance`, on the sets of [shop search](shop-search.
 | model numbers or any 4 words, then half | 0.392 | 0.785 | 0.780 |
 | the same, where stop words do not count | 0.366 | 0.785 | 0.780 |
 | the same, with 3 words | 0.392 | 0.798 | 0.792 |
-| **the same, with 4 words of which one may be a stop word** | FINAL |
+| **the same, with 4 words of which one may be a stop word** | 0.391 | 0.785 | 0.779 |
 
 Our first guess was that forgiving a share of the words would win the loss back. It made things worse. A tier that is only a little wider often has one poor row, which then hides the good ones beyond it. Reading the lost rows showed the cause on PriceRunner: they had the model number and lacked a colour, while a row with a typo in the model number stood in their way. So model numbers get no typo in the first tier, and are enough by themselves. Three words scored best, but would count every black leather jacket for `mens black leather hiking boots`.
 
@@ -45,12 +45,23 @@ The default is a judgement, and no model was measured. The scan costs what a sea
 
 ## What it costs
 
-COSTS
+Relevance is above Lucene's on all three sets, and within 0.012 of 0.6.0's either way. The time of a keystroke was meant to stay, and did not. These are mean ms of `tidemark bench typing --rows 1500000 --seed 1 --warmup 2 --searches 300`, three runs of each release in turn, on 32 otherwise idle AMD EPYC cores. The cores waited 0.3 to 1.8 s for their host in a run, and every checked answer was right.
+
+| search | 0.6.0 | tiers |
+| --- | --- | --- |
+| a keystroke | 2.7, 3.1, 3.0 | 4.7, 4.5, 4.6 |
+| a typo | 6.5, 8.3, 9.3 | 5.0, 5.5, 4.7 |
+| two words | 1.5, 1.9, 2.1 | 4.8, 5.2, 5.9 |
+| three words | 2.6, 2.9, 2.8 | 6.6, 6.8, 7.5 |
+| a word, with facets | 6.0, 7.1, 7.3 | 10.4, 10.3, 9.3 |
+| a word, in stock first | 2.7, 2.9, 2.6 | 4.8, 4.9, 4.9 |
+
+A keystroke's p95 is about 10 ms in both, since single letters have no typos. Each word of four letters or more adds about 1.6 ms, for which every search now seeks typos and halves. That was not profiled. Three things may win it back: keeping a word's corrections with the slice's dictionary, since the next keystroke asks for them again; not scoring a level whose rows cannot reach the page; and leaving halves to the second tier. The made-up words of `bench prices` have dozens of neighbours each, so its queries should slow by more, which was not timed.
 
 ## Beside release 0.6.0
 
 An answer is joined from several nodes' parts, and 0.6.0 cannot be asked for these tiers. If new nodes refused its asks, a cell in which one shard has only old copies and another only new ones could answer nothing. So every node keeps the old rule until feature level 3. The entry chooses by its level and names the rule in each ask, and a cursor keeps the rule of its first page. `CountedLooseningTest` holds each part of 600 searches to the bytes that 0.6.0 gave.
 
-MIXED
+We also rolled a real 0.6.0 cluster whose collection lay on three nodes, one node at a time, one back again, and then the rest. At each stage 100 searches with their second pages gave 0.6.0's very answers through every entry. After finalizing, 66 differed, alike through all three.
 
 So the rounds that count rows are out of the live rule, but not yet out of the code. With level 2 go `CountedLoosening`, two rounds, the counts of `Census`, `RankedSearch` and `Candidates`, the second walk for neighbours, and every test of `byTiers`.
