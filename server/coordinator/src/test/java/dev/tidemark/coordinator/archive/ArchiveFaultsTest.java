@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.history.InPlaceRestore;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.model.ArchiveRequest;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +45,13 @@ class ArchiveFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyKeptStateIsRestoredAsItWasWithItsFiles(int seed) throws IOException {
-    new Run(seed).perform();
+    new Run(seed).perform(FeatureLevels.SUPPORTED.highest());
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soIsItBeforeAnUpgradeIsFinalized(int seed) throws IOException {
+    new Run(seed).perform(FeatureLevels.SUPPORTED.lowest());
   }
 
   private static final class Run {
@@ -75,7 +82,8 @@ class ArchiveFaultsTest {
       reader = new ArchiveReader(group.store);
     }
 
-    void perform() throws IOException {
+    void perform(int level) throws IOException {
+      group.commit(new CatalogRecord.LevelRaised(level));
       group.create("tail");
       group.second();
       group.network = this::carry;

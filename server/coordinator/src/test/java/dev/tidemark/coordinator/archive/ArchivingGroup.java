@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.catalog.history.Breaks;
+import dev.tidemark.core.catalog.upgrade.Upgrader;
 import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -37,8 +38,8 @@ import java.util.stream.Collectors;
 final class ArchivingGroup {
   private static final CatalogRecord TERM = new CatalogRecord.TermStarted();
 
-  /** A committed batch, and the catalog after it. */
-  record State(long timeMs, RecordBatch batch, CatalogImage image) {}
+  /** A committed batch, its entry in the log, and the catalog after it. */
+  record State(long timeMs, RecordBatch batch, byte[] entry, CatalogImage image) {}
 
   /** What happens to a request on its way. It must pass it to the store, or throw. */
   interface Network {
@@ -87,7 +88,7 @@ final class ArchivingGroup {
         State next = log.get(applied);
         image = next.image();
         var entry = new LogEntry.Planned(next.batch(), next.timeMs());
-        unarchived.applied(entry, Format.encode(entry), new Catalog(image));
+        unarchived.applied(entry, next.entry(), new Catalog(image));
       }
       believedTerm = isDeposed() ? 0 : believedTerm;
     }
@@ -188,10 +189,13 @@ final class ArchivingGroup {
     return members.get(leader);
   }
 
+  /** As in a replica, the catalog's level gives the entry its format, and that its meaning. */
   void commit(CatalogRecord... records) {
     var batch = new RecordBatch(catalog.position(), List.of(records));
-    var _ = catalog.apply(batch);
-    log.add(new State(++nowMs, batch, catalog.image()));
+    byte[] entry =
+        Format.atLevel(catalog.level(), Format.encode(new LogEntry.Planned(batch, ++nowMs)));
+    var _ = Upgrader.apply(catalog, batch, Format.of(entry));
+    log.add(new State(nowMs, batch, entry, catalog.image()));
     members.stream().filter(each -> !each.isDeposed()).forEach(Member::catchUp);
   }
 
