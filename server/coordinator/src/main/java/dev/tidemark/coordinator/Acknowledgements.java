@@ -67,7 +67,15 @@ record Acknowledgements(Supplier<Optional<String>> lease, @Nullable Archive arch
   }
 
   <R> CompletableFuture<R> guard(Call<R> call, Supplier<CompletableFuture<R>> answer) {
-    Kind kind = Kind.of(call);
+    return guard(Kind.of(call), answer);
+  }
+
+  /** For a change that is no {@link Call}. */
+  <R> CompletableFuture<R> guardChange(Supplier<CompletableFuture<R>> answer) {
+    return guard(Kind.CHANGE, answer);
+  }
+
+  private <R> CompletableFuture<R> guard(Kind kind, Supplier<CompletableFuture<R>> answer) {
     if (kind == Kind.OTHER) {
       return answer.get();
     }

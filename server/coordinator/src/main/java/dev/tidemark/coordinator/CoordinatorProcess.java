@@ -245,7 +245,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     replica,
                     log::append,
                     heartbeat::askFirstCell,
-                    new RestoreSteps(inbox, replica, fence, heartbeat),
+                    new RestoreSteps(inbox, replica, fence, heartbeat, acknowledgements),
                     roster::coordinators,
                     parts.own(new Spool(config.directory())))
                 .addTo(ofCells)

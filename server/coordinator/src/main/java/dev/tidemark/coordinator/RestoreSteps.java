@@ -10,18 +10,27 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.wire.Failures;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a collection's restore to the planner, with the time and the first cell's consent. */
-record RestoreSteps(Inbox inbox, CatalogReplica replica, CellFence fence, CellHeartbeat heartbeat) {
+record RestoreSteps(
+    Inbox inbox,
+    CatalogReplica replica,
+    CellFence fence,
+    CellHeartbeat heartbeat,
+    Acknowledgements acknowledgements) {
   /** It blocks. */
   RestoreStep.Progress take(RestoreStep step) {
     var _ = ask(new Call.Confirm(List.of())); // A cell that may have been replaced refuses this.
     boolean needsName = step instanceof RestoreStep.Begin || step instanceof RestoreStep.Commit;
     Call.Home home = needsName ? bind(step.collection()) : null;
     long base = Restore.base(System.currentTimeMillis());
+    Supplier<CompletableFuture<RestoreStep.Progress>> taken =
+        () -> inbox.ask((planner, to) -> planner.restore(step, home, base, to));
     return Failures.await(
-        inbox.<RestoreStep.Progress>ask((planner, to) -> planner.restore(step, home, base, to)));
+        step instanceof RestoreStep.Commit ? acknowledgements.guardChange(taken) : taken.get());
   }
 
   /** Drops a collection that is to be restored in another cell. It blocks. */
@@ -44,6 +53,7 @@ record RestoreSteps(Inbox inbox, CatalogReplica replica, CellFence fence, CellHe
   }
 
   private <R> R ask(Call<R> call) {
-    return Failures.await(fence.guard(call, () -> inbox.call(call)));
+    return Failures.await(
+        acknowledgements.guard(call, () -> fence.guard(call, () -> inbox.call(call))));
   }
 }

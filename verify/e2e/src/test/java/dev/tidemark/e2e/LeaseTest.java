@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.LocalCluster;
@@ -9,6 +10,7 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.FaultPlan;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -83,6 +85,41 @@ class LeaseTest {
           () ->
               assertThat(http.post(SHOP + "/search", "{}").ok().get("total").asLong())
                   .isEqualTo(5));
+    }
+  }
+
+  @Test
+  void theCommandsThatMoveACollectionWaitForTheArchiveToo(@TempDir Path backups)
+      throws IOException {
+    try (LocalCluster cluster =
+        Clusters.named("acknowledge-moves")
+            .nodes(1)
+            .arguments(Role.COORDINATOR, "--acknowledge=store", "--store-lease=10m")
+            .start()) {
+      var http = new Http(cluster.url());
+      Path store = cluster.dir().resolve("store");
+      var cli =
+          new Cli(
+              List.of(
+                  "--coordinators=" + cluster.process("c1").address(),
+                  "--store=" + store,
+                  "--collection=shop"));
+      SetUp.run(() -> http.put(SHOP, "{\"fields\": {}}").ok());
+      cli.ok("backup", backups.resolve("first"));
+      Path archive = store.resolve("archive");
+      Path aside = Files.move(archive, backups.resolve("aside"));
+      Files.createSymbolicLink(archive, archive);
+
+      var restore = supplyAsync(() -> cli.run("restore", backups.resolve("first"), "--as=twin"));
+      Eventually.holds(() -> http.post("/v1/collections/twin/search", "{}").ok());
+      // It tries for many seconds, in which a restore that did not wait would end.
+      assertThat(cli.fails("backup", backups.resolve("last"), "--drop"))
+          .contains("only once the store has a change");
+      assertThat(restore).isNotDone();
+
+      Files.delete(archive);
+      Files.move(aside, archive);
+      assertThat(restore.join().exitCode()).isZero();
     }
   }
 

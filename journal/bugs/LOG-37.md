@@ -1,0 +1,11 @@
+# LOG-37: the commands that move a collection did not wait for the archive
+
+**Found by** a model that had not written [the wait](../replying-from-the-archive.md), by reading, and then on real processes. No release promised it.
+
+**How it showed.** With `--acknowledge store` and an archive that could not be written, `restore --collection` and `backup --drop` succeeded. Had the disks then gone back to older copies, the restored collection would have been gone, and the dropped one back beside its successor in another cell. A lone coordinator has the same code.
+
+**Cause.** Only the calls of nodes and workers passed through `Acknowledgements`. The commands have their own way to the planner.
+
+**Fix.** Their drop and their last step pass through it too, so the restore also needs the lease. The restore of a whole cluster still does not wait, since the nodes that would write its archive may join only afterwards. Its source is still there, and the first write waits for all that came before it.
+
+**Test.** `LeaseTest.theCommandsThatMoveACollectionWaitForTheArchiveToo`. Without the fix both commands succeeded.
