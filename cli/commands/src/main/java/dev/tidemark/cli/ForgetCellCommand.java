@@ -9,7 +9,6 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -54,6 +53,6 @@ final class ForgetCellCommand extends ClientCommand {
           "that is not the store of cell %s, which has a mark of cluster %s in stores/"
               .formatted(cell, cluster));
     }
-    old.evictor(output).evict(store, List.of(group));
+    old.evictor(output).evictWithHeirs(store, group);
   }
 }

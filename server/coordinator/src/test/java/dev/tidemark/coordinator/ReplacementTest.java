@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.coordinator.archive.Snapshots;
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.BackupLocation;
 import dev.tidemark.coordinator.backup.Evictor;
@@ -12,6 +13,7 @@ import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ServiceIdentity;
+import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
@@ -239,6 +241,35 @@ class ReplacementTest {
     assertThat(serviceOf(replace(rival, "old", ASSUMING, NOON + 1))).isEqualTo(rival.group());
   }
 
+  /** A first cell that was itself restored may know a cell by a cluster that has been replaced. */
+  @Test
+  void whoeverEvictsAReplacedClusterEvictsTheHeirInItsStore() throws IOException {
+    Shop heir = replace(cluster("old"), null, CAREFUL, NOON);
+    var waits = new AtomicInteger();
+    new Evictor(false, _ -> waits.incrementAndGet()).evictWithHeirs(open("old"), shop.group());
+
+    assertThat(isEvicted(heir)).isTrue();
+    assertThat(waits).hasValue(1);
+  }
+
+  @Test
+  void andIsSentOnToAnHeirInAnotherStore() throws IOException {
+    Shop heir = replace(cluster("new"), "old", CAREFUL, NOON);
+
+    assertThatThrownBy(() -> CAREFUL.evictWithHeirs(open("old"), shop.group()))
+        .hasMessageContaining("cluster %x has replaced", heir.group());
+    ASSUMING.evictWithHeirs(open("old"), shop.group());
+  }
+
+  @Test
+  void butSparesALodgerOfAClusterThatStillHasItsStore() throws IOException {
+    Shop lodger = cluster("old");
+    CAREFUL.evictWithHeirs(open("old"), shop.group());
+
+    assertThat(isEvicted(shop)).isTrue();
+    assertKeepsItsStore(lodger);
+  }
+
   @Test
   void ofTwoReplacementsAtOnceOnlyOneIsMade() throws IOException {
     Shop slow = cluster("slow");
@@ -276,6 +307,20 @@ class ReplacementTest {
     assertThat(replace(later, "old", CAREFUL, NOON + 60_001).state("busy").current().number())
         .isGreaterThan(earlier.state("busy").current().number());
     assertThat(isEvicted(earlier)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new"})
+  void soIsOneThatIsBehindARestartOfTheOldClusterSinceItsBackup(String store) throws IOException {
+    shop.catalog.apply(Breaks.skip(shop.image(), NOON + 60_000));
+    Snapshots.add(shop.store.archive(), shop.group(), shop.image(), NOON + 90_000);
+    Shop heir = cluster(store);
+
+    assertThatThrownBy(() -> replace(heir, "old", CAREFUL, NOON + 1))
+        .hasMessageContaining("clock is behind");
+    assertKeepsItsStore(shop);
+    assertThat(replace(heir, "old", CAREFUL, NOON + 60_001).state("busy").current().number())
+        .isGreaterThan(shop.state("busy").counters().version());
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +64,19 @@ public final class ArchiveReader {
   }
 
   /** The base to which the numbers last jumped, or 0. Each jump is followed by a snapshot. */
+  public long lastJump() throws IOException {
+    return ofLastSnapshot((floor, _) -> floor);
+  }
+
+  /** The same, or the base of the last snapshot's time if that is higher. */
   public long highestBase() throws IOException {
+    return ofLastSnapshot((floor, timeMs) -> Math.max(floor, Restore.base(timeMs)));
+  }
+
+  private long ofLastSnapshot(LongBinaryOperator ofFloorAndTime) throws IOException {
     for (ArchivedSnapshot snapshot : ArchiveIndex.read(store).snapshots().reversed()) {
       try {
-        return Math.max(snapshot.head(store).floor(), Restore.base(snapshot.timeMs()));
+        return ofFloorAndTime.applyAsLong(snapshot.head(store).floor(), snapshot.timeMs());
       } catch (DamagedArchiveException _) {
         // The one before says nearly as much.
       }

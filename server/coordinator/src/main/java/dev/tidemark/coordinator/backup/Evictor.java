@@ -64,6 +64,20 @@ public record Evictor(boolean assumeStopped, Consumer<String> progress) {
     }
   }
 
+  /**
+   * Evicts a cluster that is only known to have had the store once. A restore may have given the
+   * store to another since, or have replaced the cluster from another store, which is refused.
+   */
+  public void evictWithHeirs(ObjectStore store, long cluster) throws IOException {
+    var _ = new RestoreNotes(store.tenancy(), cluster).endHere(assumeStopped);
+    var clusters = new ArrayList<>(List.of(cluster));
+    List<Long> marked = store.tenancy().marked();
+    if (!marked.contains(cluster)) {
+      clusters.addAll(marked);
+    }
+    evict(store, clusters);
+  }
+
   /** A restore takes a cluster's mark only after the wait, which a note alone does not show. */
   private static List<Long> unsettled(Tenancy tenancy, Collection<Long> clusters)
       throws IOException {

@@ -50,9 +50,6 @@ record Succession(List<Long> tenants, OptionalLong service) {
       CatalogImage heir =
           cluster != source && tenants.contains(cluster) ? read(archive, cluster) : null;
       if (heir != null && isOfTheSameCell(heir, cluster, backup)) {
-        if (heir.floor() >= base) {
-          throw RestoreNotes.behind("into the old store");
-        }
         kin.add(cluster);
         service = ServiceIdentity.of(heir, cluster);
       }
@@ -61,6 +58,9 @@ record Succession(List<Long> tenants, OptionalLong service) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "the old store is not that of the backup's cluster, or of one that has replaced it. Check --old-store and --store");
+    }
+    if (archive.lastJump() >= base) {
+      throw RestoreNotes.behind("or restart that the old store's archive shows");
     }
     var notes = new RestoreNotes(old.tenancy(), own);
     kin.addAll(notes.heirs()); // One may have been lost before it had archived its restore.
