@@ -2331,7 +2331,6 @@ components:
           additionalProperties: {$ref: '#/components/schemas/Position'}
         source_history:
           type: object
-          description: Absent until an upgrade is finalized.
           required: [id, marks]
           properties:
             id:
