@@ -1,5 +1,7 @@
 package dev.tidemark.engine;
 
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.cursors.LongIntCursor;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.engine.search.ValueCounts;
 import dev.tidemark.model.ErrorCode;
@@ -10,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,7 @@ public final class FacetCounts {
       takeRoomIfNew(values.add(other.values, entry, other.values.count(entry)), end);
     }
     if (other.pairs != null && !room.passed) {
-      for (LongIntHashMap.LongIntCursor pair : other.pairs) {
+      for (LongIntCursor pair : other.pairs) {
         // The sum above has counted it, whether or not it is new here.
         addPair(values.add(other.values, pair.value, -1), pair.key);
       }
@@ -174,7 +175,7 @@ public final class FacetCounts {
       return;
     }
     out.writeVInt(pairs.size());
-    for (LongIntHashMap.LongIntCursor pair : pairs) {
+    for (LongIntCursor pair : pairs) {
       out.writeVInt(pair.value); // The reader adds the values in order, so its entries are these.
       out.writeLong(pair.key);
     }

@@ -1,10 +1,10 @@
 package dev.tidemark.engine;
 
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.cursors.LongCursor;
 import dev.tidemark.model.Sha256;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.apache.lucene.internal.hppc.LongCursor;
-import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.StringHelper;

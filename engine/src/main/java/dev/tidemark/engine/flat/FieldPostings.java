@@ -1,11 +1,12 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.cursors.IntCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,9 @@ record FieldPostings(
           }
         });
     if (once.size() < FEWEST_JOINED) {
-      once.forEach(place -> ofTerm(place.value, found));
+      for (IntCursor place : once) {
+        ofTerm(place.value, found);
+      }
       return;
     }
     RowSet joined = scratch.emptySet(index.rows());

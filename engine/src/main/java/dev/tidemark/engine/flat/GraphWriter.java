@@ -1,5 +1,8 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.LongIntHashMap;
 import dev.tidemark.api.Int8Vector;
 import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.parallel.JobCores;
@@ -14,9 +17,6 @@ import org.apache.lucene.codecs.hnsw.DefaultFlatVectorScorer;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.index.VectorSimilarityFunction;
-import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.internal.hppc.IntIntHashMap;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.hnsw.HnswBuilder;

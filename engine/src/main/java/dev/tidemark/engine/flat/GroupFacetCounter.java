@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntHashSet;
 import dev.tidemark.engine.FacetCounts;
 import dev.tidemark.engine.FacetPlan;
 import dev.tidemark.engine.Groups;
@@ -7,7 +8,6 @@ import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Query;
 import java.util.Arrays;
 import java.util.Objects;
-import org.apache.lucene.internal.hppc.IntHashSet;
 
 /** Counts, under each key of a facet, the groups that have a match with it. */
 final class GroupFacetCounter implements FacetCounter {

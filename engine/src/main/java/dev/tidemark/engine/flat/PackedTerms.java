@@ -1,9 +1,9 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.analysis.Dictionary;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable dictionary on the heap, with all its terms in one array. */

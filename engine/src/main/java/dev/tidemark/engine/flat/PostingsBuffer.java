@@ -1,10 +1,10 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.analysis.Analysis;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.SortableBytes;
 import dev.tidemark.engine.SpillOutput;
 import java.lang.invoke.MethodHandles;
@@ -9,7 +10,6 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;

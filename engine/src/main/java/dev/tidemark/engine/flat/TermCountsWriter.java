@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import static dev.tidemark.engine.InvalidObjectException.requireIntact;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.lucene.internal.hppc.IntLongHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 

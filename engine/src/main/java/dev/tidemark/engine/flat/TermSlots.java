@@ -1,9 +1,9 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.SpillOutput;
 import java.nio.ByteBuffer;
 import java.util.function.IntPredicate;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.StringHelper;
 
 /**

@@ -1,13 +1,14 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.cursors.LongCursor;
 import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.analysis.Dictionary;
 import dev.tidemark.engine.analysis.TypoAutomaton;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.internal.hppc.LongArrayList;
 
 /**
  * A stored tree of the starts of an index's terms, down to runs of a few terms. A search for typos
@@ -62,7 +63,9 @@ final class TermTrie {
     }
     nodes.add(nodes.size()); // Where the last one's children end.
     out.writeInt(nodes.size());
-    nodes.forEach(node -> out.writeLong(node.value));
+    for (LongCursor node : nodes) {
+      out.writeLong(node.value);
+    }
     out.writeBytes(tails);
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.ShardHash;
 import dev.tidemark.engine.analysis.Dictionary;
@@ -13,7 +14,6 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

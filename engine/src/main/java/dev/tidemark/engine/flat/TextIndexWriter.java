@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.RowTable;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;

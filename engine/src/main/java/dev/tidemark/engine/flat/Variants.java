@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongArrayList;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Dictionary;
@@ -16,7 +17,6 @@ import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
-import org.apache.lucene.internal.hppc.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

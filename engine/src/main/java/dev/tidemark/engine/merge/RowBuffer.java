@@ -1,5 +1,6 @@
 package dev.tidemark.engine.merge;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.RowTable;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.jspecify.annotations.Nullable;

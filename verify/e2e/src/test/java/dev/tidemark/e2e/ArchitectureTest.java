@@ -200,6 +200,7 @@ class ArchitectureTest {
   @CsvSource({
     "org.apache.lucene, engine bench.engine bench.typing",
     "org.apache.ratis,  coordinator",
+    "com.carrotsearch,  engine",
     "software.amazon,   store",
     "com.google,        wire",
     "picocli,           cli tools",
