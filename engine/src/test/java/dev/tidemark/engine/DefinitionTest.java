@@ -106,7 +106,9 @@ class DefinitionTest extends ShelfTest {
   }
 
   @Test
-  void aPatchThatWouldTakeARowPastItsLimitIsIgnoredByNodesAndCompactionsAlike() throws IOException {
+  void aPatchOf060ThatWouldTakeARowPastItsLimitIsIgnoredByNodesAndCompactionsAlike()
+      throws IOException {
+    shelf.rules = shelf.rules.withUnlimitedRows(false);
     String half = "oak ".repeat(150_000);
     shelf.seal(rows("{'id':'a','title':'%s'}".formatted(half)));
     shelf.seal(rows("{'id':'a','_patch':true,'notes':'elm %s'}".formatted(half)));
@@ -122,6 +124,7 @@ class DefinitionTest extends ShelfTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPatchOf030KeepsItsMeaningPastTheLimit(boolean folded) throws IOException {
+    shelf.rules = shelf.rules.withUnlimitedRows(false); // The later patches are those of 0.6.0.
     String half = "oak ".repeat(150_000);
     shelf.seal(rows("{'id':'a','title':'%s','brand':'oak'}".formatted(half)));
     SealedRow row =

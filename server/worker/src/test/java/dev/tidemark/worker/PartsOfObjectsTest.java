@@ -117,19 +117,25 @@ class PartsOfObjectsTest {
 
   /** Its bound is its own length, and not that of the rows around it. */
   @Test
-  void aPatchThatTakesALongRowPastTheLimitIsIgnoredByEveryJob() throws IOException {
+  void aPatchOf060ThatTakesALongRowPastTheLimitIsIgnoredByEveryJob() throws IOException {
     store(1_500, 260_000);
     String patch = "{'id':'r0','_patch':true,'notes':['%s','%s','%s']}";
     String tooLong = patch.formatted("a".repeat(4_096), "b".repeat(4_096), "c".repeat(4_096));
+    BuildRules earlier = RULES.withUnlimitedRows(false);
 
-    assertThat(carry(tooLong)).isEmpty();
-    assertThat(carry(tooLong)).isEmpty();
-    assertThat(carry(patch.formatted("a", "b", "c"))).hasSize(1);
+    assertThat(carry(earlier, tooLong)).isEmpty();
+    assertThat(carry(earlier, tooLong)).isEmpty();
+    assertThat(carry(earlier, patch.formatted("a", "b", "c"))).hasSize(1);
+    assertThat(carry(tooLong)).as("the same patch, saved today").hasSize(1);
   }
 
   private List<Content> carry(String line) throws IOException {
+    return carry(RULES, line);
+  }
+
+  private List<Content> carry(BuildRules sealedBy, String line) throws IOException {
     var carry = new Job.Carry(Job.Carry.Kind.OUTCOMES, 99, large.id(), 0, List.of(large));
-    var job = new Job.Convert(RULES, RULES.spec(), seal(line), false, true, carry, true);
+    var job = new Job.Convert(RULES, RULES.spec(), seal(sealedBy, line), false, true, carry, true);
     return builder.convert(job, BuildMemory.alone()).outputs();
   }
 
@@ -203,7 +209,11 @@ class PartsOfObjectsTest {
   }
 
   private List<Piece> seal(String lines) throws IOException {
-    return builder.seal(RULES, lines.replace('\'', '"').getBytes(UTF_8)).segments().stream()
+    return seal(RULES, lines);
+  }
+
+  private List<Piece> seal(BuildRules rules, String lines) throws IOException {
+    return builder.seal(rules, lines.replace('\'', '"').getBytes(UTF_8)).segments().stream()
         .map(content -> piece(content, Segment.Origin.SEAL))
         .toList();
   }
