@@ -18,8 +18,13 @@ import java.util.Map;
  * with the largest budget that it has had, since an operator may take memory away.
  */
 final class LoadCheck {
-  /** What one collection's live rows take, in one copy and on each node that serves some. */
-  private record Need(CollectionState state, long bytes, Map<String, Long> byNode) {}
+  /**
+   * What one collection's live rows take, in one copy and on each node that serves some.
+   *
+   * @param extraByNode the part of {@code byNode} whose nodes serve no shard that was asked for
+   */
+  private record Need(
+      CollectionState state, long bytes, Map<String, Long> byNode, Map<String, Long> extraByNode) {}
 
   private final Simulation sim;
   private final Map<String, Need> needs = new HashMap<>();
@@ -27,6 +32,9 @@ final class LoadCheck {
 
   /** Of the collections that are always in memory. */
   private final Map<String, Long> residentByNode = new HashMap<>();
+
+  /** How much of that is in copies for heat. */
+  private final Map<String, Long> extraByNode = new HashMap<>();
 
   LoadCheck(Simulation sim) {
     this.sim = sim;
@@ -64,7 +72,9 @@ final class LoadCheck {
         byNode.put(copy.node(), SimEngine.sum(byShard, copy.shards()));
       }
     }
-    return new Need(state, SimEngine.sum(byShard, ShardSet.all(byShard.length)), byNode);
+    var extra = new HashMap<>(byNode);
+    state.placement().asked(state.spec().copies()).forEach(copy -> extra.remove(copy.node()));
+    return new Need(state, SimEngine.sum(byShard, ShardSet.all(byShard.length)), byNode, extra);
   }
 
   private boolean forgetIfDropped(Need need) {
@@ -78,13 +88,15 @@ final class LoadCheck {
   private void count(Need need, int sign) {
     if (!sleeps(need)) {
       need.byNode.forEach((node, bytes) -> residentByNode.merge(node, sign * bytes, Long::sum));
+      need.extraByNode.forEach((node, bytes) -> extraByNode.merge(node, sign * bytes, Long::sum));
     }
   }
 
   /** A write needs no room on a copy that is down, so one copy of each shard is enough. */
   private void requireLoad(Need need) {
     List<Copy> copies = need.state.placement().serving();
-    ShardSet fitting = Copy.shardsOf(copies.stream().filter(this::fits).toList());
+    ShardSet fitting =
+        Copy.shardsOf(copies.stream().filter(copy -> fits(need, copy.node())).toList());
     ShardSet without = Copy.shardsOf(copies).minus(fitting);
     if (!need.byNode.isEmpty() && !without.isEmpty()) {
       throw new Violation(
@@ -94,8 +106,10 @@ final class LoadCheck {
     }
   }
 
-  private boolean fits(Copy copy) {
-    return residentByNode.getOrDefault(copy.node(), 0L) <= budgets.getOrDefault(copy.node(), 0L);
+  /** Other collections' copies for heat are evicted to make its room (seed 3099). */
+  private boolean fits(Need need, String node) {
+    long evicted = extraByNode.getOrDefault(node, 0L) - need.extraByNode.getOrDefault(node, 0L);
+    return residentByNode.getOrDefault(node, 0L) - evicted <= budgets.getOrDefault(node, 0L);
   }
 
   /** Sleepers take turns, so each needs one copy beside those that stay. */
