@@ -38,8 +38,8 @@ import java.util.stream.Collectors;
 final class ArchivingGroup {
   private static final CatalogRecord TERM = new CatalogRecord.TermStarted();
 
-  /** A committed batch, its entry in the log, and the catalog after it. */
-  record State(long timeMs, RecordBatch batch, byte[] entry, CatalogImage image) {}
+  /** A committed batch, the feature level at which it was logged, and the catalog after it. */
+  record State(long timeMs, RecordBatch batch, int level, CatalogImage image) {}
 
   /** What happens to a request on its way. It must pass it to the store, or throw. */
   interface Network {
@@ -88,7 +88,7 @@ final class ArchivingGroup {
         State next = log.get(applied);
         image = next.image();
         var entry = new LogEntry.Planned(next.batch(), next.timeMs());
-        unarchived.applied(entry, next.entry(), new Catalog(image));
+        unarchived.applied(entry, encode(entry, next.level()), new Catalog(image));
       }
       believedTerm = isDeposed() ? 0 : believedTerm;
     }
@@ -192,11 +192,15 @@ final class ArchivingGroup {
   /** As in a replica, the catalog's level gives the entry its format, and that its meaning. */
   void commit(CatalogRecord... records) {
     var batch = new RecordBatch(catalog.position(), List.of(records));
-    byte[] entry =
-        Format.atLevel(catalog.level(), Format.encode(new LogEntry.Planned(batch, ++nowMs)));
+    int level = catalog.level();
+    byte[] entry = encode(new LogEntry.Planned(batch, ++nowMs), level);
     var _ = Upgrader.apply(catalog, batch, Format.of(entry));
-    log.add(new State(nowMs, batch, entry, catalog.image()));
+    log.add(new State(nowMs, batch, level, catalog.image()));
     members.stream().filter(each -> !each.isDeposed()).forEach(Member::catchUp);
+  }
+
+  private static byte[] encode(LogEntry entry, int level) {
+    return Format.atLevel(level, Format.encode(entry));
   }
 
   /** A second passes, in which nothing goes wrong. */
