@@ -13,7 +13,7 @@ Two things are no guess. One is proof from the file: `12,50` shows the decimal m
 | place | before | now |
 | --- | --- | --- |
 | totals | Left out if named by `--total`, or without an id | Never left out. `--total` and the checks for notes beside a total are deleted, which takes `TotalLines` from 408 lines to 289. The checks that stop are frozen. |
-| `1.299` without proof | A point, unless the table had semicolons | A point only in a table with commas whose numbers do not disagree |
+| `1.299` without proof | A point, unless the table had semicolons | A point only in a table with commas whose numbers do not disagree, and [not with a currency](bugs/IMPORT-22.md) |
 | a year of two digits | 1970 to 2069 | 1970 to 2029. The rest need `--first-year`. |
 | `45500` under a name like a date's | A date | `--field` |
 | an object's keys | Ids, unless they were known names of columns | `--rows`. The list of names is deleted. |

@@ -125,7 +125,7 @@ final class ColumnConverter {
 
   private BigDecimal number(Cell cell) {
     doubtDigits(cell);
-    BigDecimal number = read(cell);
+    BigDecimal number = read(cell, false);
     if (number != null && !options.declared.contains(field.name())) {
       requireAsWritten(cell.text(), number);
     }
@@ -139,7 +139,7 @@ final class ColumnConverter {
       }
     }
     if (money != null) {
-      number = read(cell.with(money.amount()));
+      number = read(cell.with(money.amount()), true);
     }
     if (number == null) {
       throw Checks.bad(
@@ -167,7 +167,7 @@ final class ColumnConverter {
   }
 
   /** A number that could be two is refused, unless the file's other numbers settle it. */
-  private @Nullable BigDecimal read(Cell cell) {
+  private @Nullable BigDecimal read(Cell cell, boolean isMoney) {
     if (options.decimal != null) {
       return options.decimal.read(cell.text());
     } else if (!cell.isAmbiguous()) {
@@ -177,9 +177,12 @@ final class ColumnConverter {
       }
       return cell.number();
     }
-    boolean needsProof = !cell.commas() || cell.text().indexOf(',') >= 0;
+    DecimalMark written = cell.text().indexOf(',') >= 0 ? DecimalMark.COMMA : DecimalMark.POINT;
+    boolean needsProof = !cell.commas() || written == DecimalMark.COMMA;
     DecimalMark mark =
-        guesses.guess(field.name(), needsProof, cell.text(), all -> markBy(all, needsProof));
+        isMoney
+            ? guesses.guess(field.name(), written, cell.text(), all -> markOfMoney(all, written))
+            : guesses.guess(field.name(), needsProof, cell.text(), all -> markBy(all, needsProof));
     if (mark == null) {
       throw Checks.bad(
           "%s is %s with --decimal point and %s with --decimal comma: say which"
@@ -189,6 +192,15 @@ final class ColumnConverter {
                   DecimalMark.COMMA.read(cell.text())));
     }
     return mark.read(cell.text());
+  }
+
+  /**
+   * Money is written for its readers, whatever the file's other columns do, and seldom has three
+   * decimals. Beside a rating of 4.5, Rp 15.000 would be saved as 15 ({@code GuessesTest}).
+   */
+  private @Nullable DecimalMark markOfMoney(Conventions all, DecimalMark written) {
+    DecimalMark mark = all.markOf(field.name());
+    return mark != written || all.showsAMarkIn(field.name()) ? mark : null;
   }
 
   /** A table with commas has a decimal point, unless its numbers show otherwise or disagree. */

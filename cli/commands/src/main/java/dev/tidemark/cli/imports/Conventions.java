@@ -47,6 +47,10 @@ final class Conventions {
     return !marks.isEmpty();
   }
 
+  boolean showsAMarkIn(String field) {
+    return marks.containsKey(field);
+  }
+
   @Nullable DecimalMark markOf(String field) {
     return agreed(marks, field);
   }

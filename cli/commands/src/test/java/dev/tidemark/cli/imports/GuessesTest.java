@@ -53,6 +53,40 @@ class GuessesTest extends FilesTest {
     assertThat(lines(file)).startsWith("a {'price':1.299}");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          id,price~a,Rp 15.000~            | COMMA
+          id,price~a,15.000 €~b,899 €~     | COMMA
+          id,price,stars~a,$15.000,4.5~    | COMMA
+          id;price;stars~a;15.000 ₫;4.5~   | COMMA
+          id;price;stars~a;¥15,000;4,5~    | POINT
+          """)
+  void butOnlyItsOwnColumnGivesMoneyThreeDecimals(String file, String mark) throws IOException {
+    assertThatThrownBy(() -> lines(file)).hasMessageContainingAll("15000", "--decimal comma");
+    String rest = file.replaceAll("4[.,]5", "4");
+    assertThat(lines(rest, "--decimal=" + mark).getFirst()).contains("'price':15000.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          id,price~a,$1.299~b,$0.045~       | 1.299
+          id,price~a,1.299 €~b,1.35 €~      | 1.299
+          id,price,stars~a,'$1,299',4.5~    | 1299.0
+          id;price;stars~a;1.299 €;4,5~     | 1299.0
+          """)
+  void whileAnyColumnCanShowThatItsMarkGroupsThousands(String file, String price)
+      throws IOException {
+    assertThat(lines(file).getFirst()).contains("'price':" + price);
+  }
+
   @Test
   void unlessTheTablesNumbersDisagree() {
     assertThatThrownBy(() -> lines("id,a,b,price~x,1.5,'2,5',1.299~"))
