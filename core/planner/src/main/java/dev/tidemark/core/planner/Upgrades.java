@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.UpgradeStatus;
@@ -24,7 +25,6 @@ final class Upgrades {
   private static boolean record(PlannerState planner, int level) {
     boolean rises = level > planner.catalog().level();
     if (rises) {
-
       planner.record(new CatalogRecord.LevelRaised(level));
     }
     return rises;
@@ -34,7 +34,10 @@ final class Upgrades {
    * The level ends its log entry. Beside a record of the new level, a member on the old release
    * could not read it, and would stop without naming the cause ({@code UpgradeEntryTest}).
    */
-  static UpgradeStatus raise(PlannerState planner, int level) {
+  static UpgradeStatus raise(PlannerState planner, CarryOver carryOver, int level) {
+    if (planner.catalog().level() < FeatureLevels.THIRD && level >= FeatureLevels.THIRD) {
+      carryOver.liftRevisions();
+    }
     if (record(planner, level)) {
       planner.output().endBatch();
     }

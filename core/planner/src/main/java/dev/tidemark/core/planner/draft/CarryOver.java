@@ -391,6 +391,17 @@ public final class CarryOver {
         .isPresent();
   }
 
+  /**
+   * Below feature level 3, a refused publish leaves only deleted rows' revisions on its draft. The
+   * next would take those for all of them ({@code RevisionsAcrossFinalizeTest}).
+   */
+  public void liftRevisions() {
+    runtimes.all().stream()
+        .filter(each -> hasRevisionsOnTop(each.state()))
+        .toList()
+        .forEach(this::writing);
+  }
+
   void lift(CollectionRuntime draft) {
     if (draft.state().sinceFork().map(ChangesSinceFork::overlay).isPresent()) {
       draft.replicas().record(new CatalogRecord.Lifted(draft.name()));

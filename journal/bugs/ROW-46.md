@@ -1,0 +1,13 @@
+# ROW-46: a publish after an upgrade kept only deleted rows' revisions
+
+**Found by** a model that read [ROW-43](ROW-43.md)'s fix, and then rolled a cluster from 0.6.0. Rank 1. No release had it.
+
+**How it showed.** A draft's publish was refused for too few rows before `upgrade finalize`, and repeated after it. A replayed feed then brought old prices and dropped rows back.
+
+**Cause.** A refused publish leaves the revisions on its draft, so that the next need not lay them on again. Below feature level 3 those are only the deleted rows', and the catalog does not say which kind they are.
+
+**Fix.** Raising the level to 3 takes them off every draft.
+
+**Limit.** By reading, a backup of level 2 that has such a draft still brings them into a cluster of level 3. That draft's publish then does what 0.6.0's did, unless the draft is written first.
+
+**Test.** `RevisionsAcrossFinalizeTest`.
