@@ -11,6 +11,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -151,6 +152,19 @@ class RebuiltRevisionsTest {
     admin.publish(NAME, "next", ANY_SHARE.discardingRevisions());
     client.write(NAME, puts(2, 3, "b"));
     assertThat(prices()).isEqualTo(Map.of("a", 7L, "b", 3L));
+  }
+
+  @Test
+  @KnownBug(id = "ROW-45", fails = "the rows after a late line")
+  void aRowThatTheDraftLacksKeepsTheRevisionOfALaterPatch() {
+    client.write(NAME, puts(5, 1, "lacked"));
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY);
+    client.write(DRAFT, new Batch().put("kept", price(7)));
+    client.write(NAME, new Batch().patch("lacked", 10, price(99)));
+
+    admin.publish(NAME, "next", ANY_SHARE);
+    client.write(NAME, puts(7, 3, "lacked"));
+    assertThat(prices()).as("the rows after a late line").isEqualTo(Map.of("kept", 7L));
   }
 
   @Test
