@@ -1029,3 +1029,21 @@ Models that tested these fixes, and had not written them, read the changed tests
 
 `LimitsOnAnyNodesTest` required a refusal of the deepest page by long groups, which [FIND-19](bugs/FIND-19.md)'s fix now answers. It now requires the same answer on three nodes and on one, and the refusal of that page when it is also sorted by those keywords.
 A model that had not written that change found it as strict. It found `RegistrarTest` **looser**, which no longer required equal marks. That check is back as the expected failure of [CLIENT-35](bugs/CLIENT-35.md).
+
+## Rows, searches, imports, nodes and the upgrader, for 0.7.0
+
+A model that had written none of these changes read them.
+
+| change | verdict |
+| --- | --- |
+| `HybridSearchTest`'s cosine of seven tenths became one tenth, since 0.7 is now near. | **Looser.** As a float, 0.1 lies above itself, so the test passed without the guard for rounding. It now has -0.1 too, which fails without it. |
+| `QueryAgainstModelTest` leaves out the order of rows that lack words, and so does the judge of `prices`. | As strict together with `EveryKeyTest`, which takes that order from the model's levels. |
+| The other expectations of queries and hybrid searches | As strict for tiers. `LargeVocabularyTest` lost one word, whose halves its model lacks. The judge of `typing` has a wider upper bound, and now bounds facets. The rewritten models were not read. |
+| `LateWritesTest`, `DamagedFilesTest`, `LargeDeleteTest`, `ProcessEngineTest`, `SeedsTest` | Stricter. |
+| `SwitchesTest`, `PatchWorkTest`, `CarriedPatchesTest`, `StoppedReplaceTest`, `CommandOutcomesTest` | As strict. Only their set-up changed. |
+| `FloodTest` subtracts the node's copies from its anonymous memory. | As strict, since mapped files never counted. |
+| `TotalLinesTest`, `ExportsTest`, `MisreadsTest` | As strict against wrong rows. The deleted cases were of `--total`, or of a guess whose stop `GuessesTest` requires. |
+| The tests that went with reloads, feature level 1 and old receipts | What they tested is gone. |
+| `OlderDraftsTest`, and `UpgradeTest`'s format 2 | **Looser on purpose:** more old drafts need `discard_changes`. Both still require that no write is lost unasked. |
+| `StrandedWritesTest`, `StartCheckTest`, `FirstLevelTest` | As strict, or stricter. |
+| Calls in `SetUp.run` (d913abe5) | None is a call under test. `CellsTest` asserts one 404 in its `@BeforeAll`, which may now follow a 503. |

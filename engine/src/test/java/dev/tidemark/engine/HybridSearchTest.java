@@ -129,11 +129,13 @@ class HybridSearchTest extends ShelfTest {
     }
   }
 
-  @Test
-  void aCosineOfOneTenthIsNotRoundedDownToNone() {
+  /** As a float, minus one tenth is a little below itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void aCosineOfWholeTenthsIsNotRoundedDownFurther(int tenths) {
     seal(100, "tent", "south", 0.9);
-    seal(5, "kettle", "north", 0.02);
-    shelf.seal(rows("{'id': 'a', 'brand': 'north', 'look': [1, 7, 7, 1]}"));
+    seal(5, "kettle", "north", tenths / 10.0 - 0.08);
+    shelf.seal(rows("{'id': 'a', 'brand': 'north', 'look': [%d, 7, 7, 1]}".formatted(tenths)));
     assertThat(search(tents().filter(List.of(Filter.eq("brand", "north")))).total()).isOne();
   }
 
