@@ -65,6 +65,9 @@ class OldCopyTest {
   void start() throws IOException {
     Files.createDirectory(dir.resolve("store"));
     startCoordinator("c1");
+    Eventually.holds(() -> assertThat(dir.resolve("c1.log")).content().contains("is caught up"));
+    copyWhileItRuns();
+    Files.move(dir.resolve("copy"), dir.resolve("storeless"));
     startWorker();
     startNode();
     Eventually.holds(
@@ -103,6 +106,15 @@ class OldCopyTest {
 
     assertHasEveryRow(writeWithANewNode());
     assertThat(client.write("shop", row(3).getBytes(UTF_8), "key3")).as("a repeat").isEqualTo(lost);
+  }
+
+  @Test
+  void soDoesOneFromBeforeItsClusterHadAStore() throws IOException {
+    writeThreeMore();
+    kill("coordinator");
+    Files.move(dir.resolve("storeless"), dir.resolve("copy"));
+
+    assertHasEveryRow(writeWithANewNode());
   }
 
   @Test
