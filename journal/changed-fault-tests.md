@@ -1047,3 +1047,37 @@ A model that had written none of these changes read them.
 | `OlderDraftsTest`, and `UpgradeTest`'s format 2 | **Looser on purpose:** more old drafts need `discard_changes`. Both still require that no write is lost unasked. |
 | `StrandedWritesTest`, `StartCheckTest`, `FirstLevelTest` | As strict, or stricter. |
 | Calls in `SetUp.run` (d913abe5) | None is a call under test. `CellsTest` asserts one 404 in its `@BeforeAll`, which may now follow a 503. |
+
+## The tests that 0.7.0's rules for leases, restores, drafts and drops changed
+
+[The lease](a-lease-from-the-store.md), [replies from the archive](replying-from-the-archive.md), [copies](a-restore-is-a-copy.md), [evictions](outwaiting-the-old-cluster.md), [kept drops](what-a-drop-keeps.md) and the break for drafts each outdated some fault tests. A model that had written none of them compared the old tests with the new. It read the changed cases of the first six rows, and went by names and spot checks in the others.
+
+| tests | verdict |
+| --- | --- |
+| `OldCopyTest` | Stricter. A copy that had to stop must now have every row. Three cases with a store that went back too still require the stop or the jump. |
+| `EvictionTest`, `CellFenceTest` | As strict. The case of fencing went with fencing. The lone coordinator's two went with their state, and `OldCopyTest` requires 503 until the archive is read. |
+| `AssumedStoppedTest`, now `OutwaitedClusterTest`, and `GhostCellTest` | Stricter: an expected failure passes, without the operator's word. A running cluster is now evicted where it was refused, so the test requires that it loses no write. |
+| `ArchiveRestoreTest`, `LostDisksTest`, `CellCuresTest` | As strict. The short lease only shortens a wait. The one `--assume-stopped` excuses a missing lease, and skips neither the eviction nor a wait. |
+| `BegunBeforeABreakTest`, the chaos `RefusalCheck` | Two expected failures pass. The check excuses one draft for each collection and restart of a majority, as the rule demands. It goes by readiness, so it may excuse a restart that the group did not count. |
+| both `CollectionRestoreTest`s | Stricter. The damaged backup is still refused, and RESTORE-31's test now always fails. |
+| `BackupTest`, `RegistrarTest`, `FirstCellTest`, `ClusterNameTest`, the clients' tests | What went tested guessing, telling and fencing, which are gone. `ReplacementTest` and `ServiceIdentityTest` have their aims. They are looser only without the old store, which is [CELL-8](bugs/CELL-8.md). |
+| `MovedNameTest`, `MovedCollectionTest` | As strict for rows, and they now cover a backup of the whole cell. A plain drop takes its drafts again, as it does without cells. That is a weaker promise, which the manual states. |
+| `DirectoryGenerationTest` | It went with its mechanism. |
+| `LoneStartTest` | **Looser.** It went too, and with it the case of a copy from before the cluster had a store. That is now in `OldCopyTest`, and fails if such a copy skips the archive. |
+
+### Trying to break the rules
+
+Each trial ran on real processes, once or twice, on a busy machine. In the first three, writers recorded each acknowledgement of small writes, large ones through a worker, and a feed with positions.
+
+| trial | result |
+| --- | --- |
+| `restore --archive` beside three members with leases of 5, 8 and 14 s. At the eviction the leader was killed, or all were paused, or a slow store hung. The last two had `--acknowledge store`. | It waited 14 s, and lost nothing. |
+| A lone coordinator on five old copies, one of them after an outage of the store | Nothing was lost, and no change number went back. In one of two runs that last copy stopped, as the manual says, since a node knew more than the archive. |
+| A lone coordinator rolled from 0.6.0 and back twice, was finalized, started on a copy from 0.6.0, and was restored. | Nothing was lost. |
+| Writes, a repeat, a duplicate, creates, a publish, a checkpoint and a rollback after the lease had ended | All were refused, and searches went on. |
+| A copy of two cells beside its source, with writers to both, and a wrong `--join` each way | No row crossed or was lost. |
+| A first cell that 0.6.0 had restored was rolled, replaced before finalizing, and restored again after it. | Its clients and its other cell kept working. |
+| A publish, a rollback or a compaction between a move's backup and its drop | The first two were refused, and came back whole from the checkpoint. |
+| Restarts under drafts, a rollback and `import --replace` | A majority's ended the import with nothing replaced. A rolling one did not. |
+
+Reading found three faults, which are fixed: [CELL-29](bugs/CELL-29.md), [STORE-37](bugs/STORE-37.md) and [LOG-37](bugs/LOG-37.md).
