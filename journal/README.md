@@ -220,7 +220,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The independent check of 0.6.0](independent-check-0.6.0.md): the promises, the recorded histories, and what was not tried.
 - [The manual's exceptions and disagreements](exceptions-and-disagreements.md): which of 0.4.0's are gone, stand or are open.
 - [Spin models of the tail](models-of-the-tail.md): six counterexamples to the design, and the rules of what was built.
-- [Five failures that showed only on a busy machine](flaky-under-load.md): a pause that had not begun, a command that had failed, and a rule and a test that asserted a speed.
+- [Failures that showed only on a busy machine](flaky-under-load.md): a pause that had not begun, a command that had failed, and a rule and a test that asserted a speed.
 - [Finding racy tests](finding-racy-tests.md): how we shook the timing, and what each way found.
 - [Running CI's steps side by side](ci-side-by-side.md): where its time went, and what may overlap.
 

@@ -1,4 +1,4 @@
-# Five failures that showed only on a busy machine
+# Failures that showed only on a busy machine
 
 Each failed once. The first four passed when they were run again, and rerunning under general load showed nothing. What worked was to guess which one thread or process had been starved, and to pin only that one to a core with 25 to 40 busy loops.
 
@@ -35,3 +35,7 @@ A search may run for 10 s, whatever its `timeout_ms`, and this one takes its ste
 Its nodes now have that compiler, as real ones do. The rows, searches, heaps and checks are the same. With both forms side by side on three busy cores, the earlier one had five timeouts, and the new one none: it took 6.5 s at first, and in other runs 3 to 5 s once warm. A machine that stays about three times slower than that would still fail it.
 
 `SearchLimitsTest` had not failed, but it sends each search only once, and its query of 64 words took up to 8.4 s. Its nodes have that compiler too. Side by side, that query took 3.8 to 8.4 s without it and 1.8 to 5.6 s with it. The nodes' peak was 317 MiB, of the 906 that the test allows.
+
+## A new test of long rows needed room and speed
+
+`LongRowsTest` failed twice, in two ways. On the shared cluster, whose nodes have 64 MiB, a patch of its row of 10 MB got `no_room`. On an empty one, its search gave up after 5 s. By hand, on the same busy machine, all eleven patches were served after 8 s, so nothing hung. The test now has roomy nodes of its own, and waits until the last patch is in service before it searches. Its checks are the same.

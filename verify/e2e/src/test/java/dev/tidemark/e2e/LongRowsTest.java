@@ -1,6 +1,7 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftRequest;
@@ -9,8 +10,10 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.LocalCluster;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,7 +28,9 @@ class LongRowsTest {
 
   @Test
   void everyPatchIsServedAlsoAfterAPublishForOtherShards() {
-    try (TidemarkClient client = Clusters.client(Clusters.shared())) {
+    // Each waiting patch is charged the whole row, for which the shared cluster may lack the room.
+    try (LocalCluster cluster = Clusters.named(NAME).nodes(2).memory(512 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
       Admin admin = client.admin();
       admin.create(NAME, CreateRequest.of(2, 1, FIELDS));
       for (Field field : FIELDS) {
@@ -36,7 +41,6 @@ class LongRowsTest {
       admin.createDraft(NAME, "next", DraftRequest.CURRENT.withShards(3));
       admin.publish(NAME, "next", PublishRequest.DEFAULTS);
       assertWhole(client);
-      admin.drop(NAME);
     }
   }
 
@@ -47,7 +51,11 @@ class LongRowsTest {
 
   private static void assertWhole(TidemarkClient client) {
     var last = SearchRequest.builder().text("f10").limit(1);
-    last.minChange(client.admin().status(NAME).saved());
+    long saved = client.admin().status(NAME).saved();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> client.admin().status(NAME).current().through() >= saved);
+    last.minChange(saved);
     JsonNode row = client.search(NAME, last.build()).hits().getFirst().row().tree();
     assertThat(FIELDS).allMatch(field -> row.get(field.name()).asString().equals(textOf(field)));
   }
