@@ -11,3 +11,5 @@
 **What is left.** The strokes are those of the standard two-set keyboard. A phone's keypad builds vowels in other ways. `standard`, `english` and `whitespace` are as they were.
 
 **Tests.** `UnspacedScriptsTest`.
+
+**What is left.** At the first syllable of a second word that is typed without a space, as `삼성케` for `삼성 갤럭시 케이스`, the row is in a later tier. A row with `삼성케어` then hides it for that keystroke. Text matches by pairs of characters, and that syllable has no pair yet. The manual states this.
