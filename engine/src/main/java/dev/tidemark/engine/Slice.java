@@ -6,6 +6,11 @@ import dev.tidemark.model.Piece;
 public interface Slice extends Searchable {
   LiveRows liveRows();
 
+  /** An empty buffer for the writes that follow it, in an engine that {@link Engine#takesEdits}. */
+  default WriteBuffer newBuffer() {
+    throw new UnsupportedOperationException("this engine has no write buffer");
+  }
+
   /** How many of a segment's rows later rows hide, in this slice's shards. */
   default int hiddenRows(long segment) {
     return liveRows().hiddenRows(segment);

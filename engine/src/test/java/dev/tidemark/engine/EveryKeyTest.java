@@ -16,6 +16,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.engine.search.SearchSteps;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
@@ -142,18 +143,38 @@ class EveryKeyTest extends ShelfTest {
     fill(random);
     var unmet = pairsOf(KEYS.keySet());
     for (int n = 0; n < 1_000; n++) {
-      var drawn = new TreeMap<String, String>();
-      for (String key : KEYS.keySet()) {
-        String[] values = valuesOf(key);
-        if (random.nextInt(key.equals("pin") ? 10 : 3) == 0) {
-          drawn.put(key, values[random.nextInt(values.length)]);
-        }
-      }
+      Map<String, String> drawn = draw(random);
       if (isAnswered(drawn)) {
         unmet.removeAll(pairsOf(drawn.keySet()));
       }
     }
     assertThat(unmet).containsExactlyInAnyOrder("query text", "pin vector", "group_by pin");
+  }
+
+  /** A search that the API takes, with about a third of the keys. */
+  static SearchRequest anySearch(SplittableRandom random, CollectionSpec spec) {
+    Map<String, String> drawn = draw(random);
+    return isRuledOut(drawn.keySet(), jsonOf(drawn))
+        ? anySearch(random, spec)
+        : parse(jsonOf(drawn), spec);
+  }
+
+  private static Map<String, String> draw(SplittableRandom random) {
+    var drawn = new TreeMap<String, String>();
+    for (String key : KEYS.keySet()) {
+      String[] values = valuesOf(key);
+      if (random.nextInt(key.equals("pin") ? 10 : 3) == 0) {
+        drawn.put(key, values[random.nextInt(values.length)]);
+      }
+    }
+    return drawn;
+  }
+
+  private static String jsonOf(Map<String, String> drawn) {
+    return drawn.entrySet().stream()
+        .map(each -> "'%s':%s".formatted(each.getKey(), each.getValue()))
+        .collect(joining(",", "{", "}"))
+        .replace('\'', '"');
   }
 
   private static String[] valuesOf(String key) {
@@ -162,22 +183,18 @@ class EveryKeyTest extends ShelfTest {
 
   /** Checks the answer, or else the refusal. */
   private boolean isAnswered(Map<String, String> drawn) {
-    String json =
-        drawn.entrySet().stream()
-            .map(each -> "'%s':%s".formatted(each.getKey(), each.getValue()))
-            .collect(joining(",", "{", "}"))
-            .replace('\'', '"');
+    String json = jsonOf(drawn);
     if (isRuledOut(drawn.keySet(), json)) {
-      assertThatThrownBy(() -> parse(json), json)
+      assertThatThrownBy(() -> parse(json, shelf.spec()), json)
           .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
       return false;
     }
-    assertThatCode(() -> check(parse(json))).as(json).doesNotThrowAnyException();
+    assertThatCode(() -> check(parse(json, shelf.spec()))).as(json).doesNotThrowAnyException();
     return true;
   }
 
-  private SearchRequest parse(String json) {
-    return Json.read(json.getBytes(UTF_8), SearchRequest.class).check(shelf.spec());
+  private static SearchRequest parse(String json, CollectionSpec spec) {
+    return Json.read(json.getBytes(UTF_8), SearchRequest.class).check(spec);
   }
 
   private static Set<String> pairsOf(Set<String> keys) {

@@ -170,10 +170,11 @@ final class Shelf implements AutoCloseable {
 
   /** Current with a tail's parts on top, as a node opens it. */
   Slice sliceWith(TailParts tail, @Nullable Slice previous) {
-    return slice(
-        Stream.concat(pieces.stream(), tail.pieces().stream()).toList(),
-        spec().allShards(),
-        previous);
+    return sliceWith(tail, spec().allShards(), previous);
+  }
+
+  Slice sliceWith(TailParts tail, ShardSet shards, @Nullable Slice previous) {
+    return slice(Stream.concat(pieces.stream(), tail.pieces().stream()).toList(), shards, previous);
   }
 
   List<OpenObject> keep(Piece piece, List<byte[]> objects) throws IOException {

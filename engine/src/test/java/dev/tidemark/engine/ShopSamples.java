@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Boost;
+import dev.tidemark.api.Edit;
 import dev.tidemark.api.Facet;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
@@ -37,6 +38,26 @@ final class ShopSamples {
 
   List<Row> batch(int size) {
     return Stream.generate(this::row).limit(size).toList();
+  }
+
+  /** Patches of any of those fields, of which some remove one and some are upserts. */
+  List<Row> patches(int size) {
+    return Stream.generate(this::row)
+        .filter(row -> !row.delete())
+        .limit(size)
+        .map(this::patchOf)
+        .toList();
+  }
+
+  private Row patchOf(Row row) {
+    var values = new LinkedHashMap<>(row.values());
+    values.keySet().removeIf(_ -> random.nextInt(3) > 0);
+    List<String> removed =
+        Stream.of(pick(List.of("title", "brand", "look")))
+            .filter(field -> !values.containsKey(field) && random.nextInt(4) == 0)
+            .toList();
+    var edit = new Edit(true, random.nextInt(4) == 0, removed, Edit.NO_REVISION, List.of());
+    return parser.row(row.id(), values).with(edit);
   }
 
   private Row row() {

@@ -183,7 +183,8 @@ public final class RowParser {
     return storedLine(line, 0, line.length);
   }
 
-  private Row storedLine(byte[] bytes, int offset, int length) {
+  /** The same for a line among others. */
+  public Row storedLine(byte[] bytes, int offset, int length) {
     Row plain = plainLine(new PlainLine(bytes, offset, length));
     return plain != null ? plain : line(RowJson.SAVED_TOKENS, bytes, offset, length);
   }

@@ -9,6 +9,7 @@ import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.PieceRows;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.Slice;
+import dev.tidemark.engine.WriteBuffer;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -81,6 +82,11 @@ final class FlatSlice implements Slice {
   @Override
   public LiveRows liveRows() {
     return live;
+  }
+
+  @Override
+  public WriteBuffer newBuffer() {
+    return new FlatBuffer(spec, all, vocabulary.cache);
   }
 
   @Override

@@ -11,10 +11,14 @@ final class LayeredColumns {
   /** Oldest first. */
   final List<Layer> layers;
 
+  /** What a write buffer has put above those. */
+  final ChangedSegment.@Nullable Patches buffered;
+
   private final @Nullable ColumnReader[] readers;
 
-  LayeredColumns(RowsObject stored, List<Layer> layers) {
+  LayeredColumns(RowsObject stored, List<Layer> layers, ChangedSegment.@Nullable Patches buffered) {
     this.stored = stored;
+    this.buffered = buffered;
     this.layers = layers;
     readers = new ColumnReader[stored.spec().fields().size()];
   }
@@ -26,15 +30,22 @@ final class LayeredColumns {
       return reader;
     }
     var cells = new ArrayList<Layer.Cells>(0);
-    for (Layer layer : layers) {
-      if (layer.find(Layer.slotOfValues(place)) instanceof Layer.Cells found) {
-        cells.add(found);
-      }
+    addCells(layers, place, cells);
+    if (buffered != null) {
+      addCells(buffered.layersOf(place), place, cells);
     }
     reader = new ColumnReader(stored.column(place), cells);
     if (reader.hasLayers()) {
       readers[place] = reader;
     }
     return reader;
+  }
+
+  private static void addCells(List<Layer> layers, int place, List<Layer.Cells> to) {
+    for (Layer layer : layers) {
+      if (layer.find(Layer.slotOfValues(place)) instanceof Layer.Cells found) {
+        to.add(found);
+      }
+    }
   }
 }

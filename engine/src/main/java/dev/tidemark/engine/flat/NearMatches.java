@@ -45,7 +45,7 @@ final class NearMatches {
     for (Neighbour each : context.query.loosening().neighbours().ofAll()) {
       byte[] id = each.id().getBytes(StandardCharsets.UTF_8);
       int shard = ShardHash.shard(id, context.query.spec().shards());
-      int row = shards.contains(shard) ? segment.rows.find(shard, id) : -1;
+      int row = shards.contains(shard) ? segment.rows.findLive(shard, id, dead) : -1;
       if (row >= 0) {
         similarities.put(row, (float) each.similarity());
       }

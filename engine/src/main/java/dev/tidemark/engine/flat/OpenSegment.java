@@ -29,7 +29,10 @@ final class OpenSegment implements Patcher.Opened {
   final Piece piece;
   final RowsObject rows;
 
-  /** The index of each of the collection's text fields, or null if it is older than the field. */
+  /**
+   * The index of each of the collection's text fields, or null if it is older than the field. A
+   * {@link BufferRun} has none here: see {@link #text}.
+   */
   final @Nullable TextIndex[] texts;
 
   /**
@@ -52,6 +55,11 @@ final class OpenSegment implements Patcher.Opened {
   /** It is shared with the same segment under any layers. */
   private final AtomicReference<@Nullable DeadRows> lastDead;
 
+  /** For the rows of a {@link BufferRun}, which have no objects. */
+  OpenSegment(CollectionSpec spec, Piece piece, RowsObject rows) {
+    this(spec, piece, rows, List.of(), List.of());
+  }
+
   private OpenSegment(
       CollectionSpec spec,
       Piece piece,
@@ -72,7 +80,7 @@ final class OpenSegment implements Patcher.Opened {
     for (Field field : spec.fields()) {
       if (field.type() == FieldType.TEXT) {
         String analyzer = analyzerOf(field);
-        found.add(textOf(field));
+        found.add(storedTextOf(field));
         names.add(analyzer);
         fields.add(field.name() + ":" + analyzer);
       }
@@ -82,8 +90,8 @@ final class OpenSegment implements Patcher.Opened {
     analyzers = names.toString().intern();
   }
 
-  private OpenSegment(OpenSegment stored, List<Layer> layers) {
-    rows = stored.rows.under(layers);
+  private OpenSegment(OpenSegment stored, RowsObject patched) {
+    rows = patched;
     piece = stored.piece;
     texts = stored.texts;
     analyzers = stored.analyzers;
@@ -98,7 +106,11 @@ final class OpenSegment implements Patcher.Opened {
 
   /** As {@link RowsObject#under}. */
   OpenSegment under(List<Layer> layers) {
-    return new OpenSegment(this, layers);
+    return new OpenSegment(this, rows.under(layers));
+  }
+
+  OpenSegment under(ChangedSegment.Patches buffered) {
+    return new OpenSegment(this, rows.under(buffered));
   }
 
   /** {@code earlier} is the same segment in an earlier slice, whose checks need no repeating. */
@@ -188,7 +200,7 @@ final class OpenSegment implements Patcher.Opened {
 
   /** The analyzer of a text or keyword field's words. */
   String analyzerOf(Field field) {
-    TextIndex index = textOf(field);
+    TextIndex index = storedTextOf(field);
     return (index == null ? defined.get(field.name()) : index.label().settings())
             instanceof IndexSettings.Text settings
         ? settings.fullName()
@@ -207,6 +219,19 @@ final class OpenSegment implements Patcher.Opened {
 
   /** A text field's index, or null if the segment is older than the field. */
   @Nullable TextIndex textOf(Field field) {
+    BufferRun run = rows.run();
+    return run == null
+        ? storedTextOf(field)
+        : (TextIndex) run.index(RowsObject.placeOf(rows.spec(), field.name()));
+  }
+
+  /** The same for a field by its place among the text fields. */
+  @Nullable TextIndex text(int number) {
+    BufferRun run = rows.run();
+    return run == null ? texts[number] : run.text(number);
+  }
+
+  private @Nullable TextIndex storedTextOf(Field field) {
     for (IndexObject index : indexes) {
       if (index instanceof TextIndex text && text.label().field().name().equals(field.name())) {
         return text;
@@ -216,6 +241,10 @@ final class OpenSegment implements Patcher.Opened {
   }
 
   VectorIndex vectors(String field) {
+    BufferRun run = rows.run();
+    if (run != null) {
+      return (VectorIndex) run.index(RowsObject.placeOf(rows.spec(), field));
+    }
     return (VectorIndex)
         indexes.stream()
             .filter(i -> i.label().field().name().equals(field))

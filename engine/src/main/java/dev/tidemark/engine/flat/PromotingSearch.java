@@ -53,8 +53,8 @@ final class PromotingSearch implements SegmentSearch {
   public void visit(OpenSegment segment, ShardSet shards, BitSet dead) throws IOException {
     var placeOfRow = new TreeMap<Integer, Integer>();
     for (int place = 0; place < ids.size(); place++) {
-      int row = ids.get(place).rowIn(segment.rows, shards);
-      if (row >= 0 && !dead.get(row)) {
+      int row = ids.get(place).rowIn(segment.rows, shards, dead);
+      if (row >= 0) {
         placeOfRow.put(row, place);
       }
     }

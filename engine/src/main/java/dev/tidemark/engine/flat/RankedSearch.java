@@ -86,7 +86,7 @@ final class RankedSearch implements SegmentSearch {
 
   @Override
   public void visit(OpenSegment visited, ShardSet shards, BitSet deadRows) throws IOException {
-    named = context.lookUp(visited.rows, shards);
+    named = context.lookUp(visited.rows, shards, deadRows);
     int[] found = context.query.loosens() ? null : named;
     if (found != null && found.length == 0) {
       return;

@@ -50,6 +50,10 @@ final class RowPrinter {
 
   /** The JSON of a row that is not a delete. */
   byte[] print(RowsObject rows, int row) {
+    RowFields buffered = rows.buffered(row);
+    if (buffered != null) {
+      return RowJson.of(buffered, selected);
+    }
     StoredRows stored = rows.stored();
     Layers.Outcome patched = LayeredRow.find(rows, row);
     if (stored == null) {

@@ -14,6 +14,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.RowLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.util.FixedBitSet;
@@ -54,6 +55,9 @@ final class RowsObject implements RowTable {
   /** Null unless it has layers. */
   private final @Nullable LayeredColumns layered;
 
+  /** Has the values, if these are buffered rows. The object then has only their ids. */
+  private final @Nullable BufferRun run;
+
   /** Rows of {@code spec}, which may have gained fields since they were written. */
   RowsObject(CollectionSpec spec, ByteBuffer object) {
     this(spec, object, null);
@@ -67,6 +71,7 @@ final class RowsObject implements RowTable {
   private RowsObject(CollectionSpec spec, ByteBuffer object, @Nullable ObjectParts rest) {
     this.spec = spec;
     layered = null;
+    run = null;
     header = RowsHeader.read(object);
     bytes = object.slice().order(ByteOrder.LITTLE_ENDIAN);
     parts = rest == null ? null : new RowsParts(rest, header);
@@ -102,8 +107,29 @@ final class RowsObject implements RowTable {
     }
   }
 
-  private RowsObject(RowsObject rows, List<Layer> layers) {
-    layered = new LayeredColumns(rows, layers);
+  /** The rows of a run, given the first of each shard, and their ids as {@link Strings}. */
+  RowsObject(CollectionSpec spec, int[] starts, ByteBuffer ids, BufferRun run) {
+    this.spec = spec;
+    this.starts = starts;
+    this.ids = new Strings(ids, 0);
+    this.run = run;
+    bytes = ids;
+    header = new RowsHeader(RowsHeader.FORMAT, 0, 0, starts, new int[RowsHeader.LAST_PARTS]);
+    size = this.ids.size();
+    seals = new Offsets(0, new Numbers(ids, Integer.BYTES, 0), null);
+    idFilter = new Part(ids, 0);
+    columns = new Column[0];
+    parts = null;
+    json = null;
+    stored = null;
+    marks = null;
+    layered = null;
+  }
+
+  private RowsObject(
+      RowsObject rows, List<Layer> layers, ChangedSegment.@Nullable Patches buffered) {
+    layered = new LayeredColumns(rows, layers, buffered);
+    run = rows.run;
     spec = rows.spec;
     bytes = rows.bytes;
     parts = rows.parts;
@@ -121,7 +147,23 @@ final class RowsObject implements RowTable {
 
   /** The same rows under some layers, oldest first. */
   RowsObject under(List<Layer> layers) {
-    return layers.isEmpty() ? withoutLayers() : new RowsObject(withoutLayers(), layers);
+    return layers.isEmpty() ? withoutLayers() : new RowsObject(withoutLayers(), layers, null);
+  }
+
+  /** The same rows with the patches of a write buffer above their layers. */
+  RowsObject under(ChangedSegment.Patches buffered) {
+    return new RowsObject(withoutLayers(), layers(), buffered);
+  }
+
+  @Nullable BufferRun run() {
+    return run;
+  }
+
+  /** The values of a live row, or null if no write buffer has a line of it. */
+  @Nullable RowFields buffered(int row) {
+    RowFields patched =
+        layered == null || layered.buffered == null ? null : layered.buffered.fieldsOf(row);
+    return patched != null || run == null ? patched : run.fields(row);
   }
 
   RowsObject withoutLayers() {
@@ -206,7 +248,7 @@ final class RowsObject implements RowTable {
   /** Its column as it is stored, whatever patches have changed. */
   Column column(int field) {
     if (field >= header.fields()) {
-      return new Column(Column.EMPTY, bytes, 0, size);
+      return run == null ? new Column(Column.EMPTY, bytes, 0, size) : run.column(field);
     }
     if (field >= columns.length) {
       return readColumn(field);
@@ -229,11 +271,18 @@ final class RowsObject implements RowTable {
 
   /** A field's vectors, or null if it was written in format 2 or before the field was added. */
   @Nullable Vectors vectors(int field) {
+    if (run != null) {
+      return run.vectors(field);
+    }
     return stored == null || field >= header.fields() ? null : stored.vectors(field);
   }
 
   /** The values of a row that is not a delete. */
   RowFields fields(int row) {
+    RowFields buffered = buffered(row);
+    if (buffered != null) {
+      return buffered;
+    }
     Layers.Outcome patched = LayeredRow.find(this, row);
     return patched == null ? storedFields(row) : patched.fields();
   }
@@ -266,8 +315,23 @@ final class RowsObject implements RowTable {
 
   /** The first row of {@code shard} whose id is greater than {@code id}, or else its end. */
   int firstAfter(int shard, byte[] id) {
-    int found = ids.find(start(shard), start(shard + 1), id);
+    int end = start(shard + 1);
+    int found = ids.find(start(shard), end, id);
+    while (run != null && found >= 0 && found + 1 < end && ids.compare(found + 1, id) == 0) {
+      found++;
+    }
     return found >= 0 ? found + 1 : -1 - found;
+  }
+
+  /**
+   * The row of {@code shard} with this id that is not dead, or else a negative number. A search
+   * must look ids up here, since a {@link BufferRun} may have dead rows of the same id.
+   */
+  int findLive(int shard, byte[] id, BitSet dead) {
+    int row = run == null ? find(shard, id) : dead.previousClearBit(firstAfter(shard, id) - 1);
+    boolean found =
+        run == null ? row >= 0 && !dead.get(row) : row >= start(shard) && ids.compare(row, id) == 0;
+    return found ? row : -1;
   }
 
   @Override

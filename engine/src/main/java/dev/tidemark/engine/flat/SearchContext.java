@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class SearchContext {
   @SuppressWarnings("ArrayRecordComponent")
   record WantedId(int shard, byte[] id) {
-    /** Negative unless one of these shards has it. */
-    int rowIn(RowsObject rows, ShardSet shards) {
-      return shards.contains(shard) ? rows.find(shard, id) : -1;
+    /** Negative unless one of these shards has it, and it is live. */
+    int rowIn(RowsObject rows, ShardSet shards, BitSet dead) {
+      return shards.contains(shard) ? rows.findLive(shard, id, dead) : -1;
     }
   }
 
@@ -126,15 +126,15 @@ final class SearchContext {
         });
   }
 
-  /** The rows of a segment that have the search's ids, in order, or null if it names none. */
-  int @Nullable [] lookUp(RowsObject rows, ShardSet shards) {
+  /** The live rows of a segment that have the search's ids, in order, or null if it names none. */
+  int @Nullable [] lookUp(RowsObject rows, ShardSet shards, BitSet dead) {
     if (ids == null) {
       return null;
     }
     var found = new int[ids.size()];
     int count = 0;
     for (WantedId id : ids) {
-      int row = id.rowIn(rows, shards);
+      int row = id.rowIn(rows, shards, dead);
       if (row >= 0) {
         found[count++] = row;
       }

@@ -48,14 +48,33 @@ final class SearchedSegments implements Searchable {
       SharedFacets facets,
       List<OpenSegment> segments,
       LongFunction<BitSet> dead) {
+    this(
+        shards,
+        vocabulary,
+        facets,
+        segments,
+        segments.stream().map(each -> dead.apply(each.piece.id())).toArray(BitSet[]::new));
+  }
+
+  private SearchedSegments(
+      ShardSet shards,
+      Vocabulary vocabulary,
+      SharedFacets facets,
+      List<OpenSegment> segments,
+      BitSet[] dead) {
     this.shards = shards;
     this.vocabulary = vocabulary;
     this.facets = facets;
     this.segments = segments;
-    this.dead = segments.stream().map(each -> dead.apply(each.piece.id())).toArray(BitSet[]::new);
+    this.dead = dead;
     for (int s = 0; s < this.dead.length; s++) {
       searched.set(s, this.dead[s].nextClearBit(0) < segments.get(s).rows.size());
     }
+  }
+
+  /** The same segments with others beside them, each with its dead rows. */
+  SearchedSegments with(List<OpenSegment> all, BitSet[] theirDead) {
+    return new SearchedSegments(shards, vocabulary, facets, all, theirDead);
   }
 
   SharedFacets facets() {

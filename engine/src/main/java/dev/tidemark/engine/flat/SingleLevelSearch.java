@@ -40,7 +40,7 @@ final class SingleLevelSearch implements SegmentSearch {
   public void visit(OpenSegment segment, ShardSet shards, BitSet dead) throws IOException {
     context.checkDeadline();
     RowsObject rows = segment.rows;
-    int[] found = context.lookUp(rows, shards);
+    int[] found = context.lookUp(rows, shards, dead);
     if (found != null && found.length == 0) {
       return;
     }

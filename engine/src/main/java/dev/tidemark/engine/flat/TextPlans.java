@@ -68,7 +68,7 @@ final class TextPlans {
   @Nullable TextMatcher matcher(OpenSegment segment, SearchContext context) {
     return open(
         planFor(segment.analyzers),
-        term -> rowsOf(term, segment.texts[term.field], segment, context));
+        term -> rowsOf(term, segment.text(term.field), segment, context));
   }
 
   /**

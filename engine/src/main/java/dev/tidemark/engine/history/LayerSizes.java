@@ -19,7 +19,7 @@ public final class LayerSizes {
   }
 
   /** Whether it acts as a column patch on a row that exists. */
-  static boolean namesOnlyColumns(Row line) {
+  public static boolean namesOnlyColumns(Row line) {
     if (!line.edit().patch()) {
       return false;
     }

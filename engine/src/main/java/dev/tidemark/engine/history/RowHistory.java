@@ -72,6 +72,14 @@ public final class RowHistory {
     return new RowHistory(List.of(), parser).andThrough(seal, entries);
   }
 
+  /** Goes on from an outcome: its {@link #settled} mark, and its row if that exists. */
+  public static RowHistory from(RowMark settled, @Nullable RowFields row, RowParser parser) {
+    var history = new RowHistory(List.of(), parser);
+    history.open = row == null ? null : OpenRow.ofStored(row);
+    history.revision.follow(settled, row != null);
+    return history;
+  }
+
   /** Carries out later writes, up to a seal. */
   public RowHistory andThrough(long seal, List<Entry> entries) {
     RowWrite.allOf(entries).stream().filter(write -> write.seal() <= seal).forEach(this::carryOut);
@@ -91,6 +99,11 @@ public final class RowHistory {
   /** Carries out one more write. Returns false if it is ignored. */
   public boolean add(WriteStep step) {
     return carryOut(new RowWrite(step.seal(), step.mark(), null, step));
+  }
+
+  /** The same for a step whose line has been parsed, and is not read again. */
+  public boolean add(WriteStep step, Row line) {
+    return carryOut(new RowWrite(step.seal(), step.mark(), null, step), line);
   }
 
   /** Whether the row exists, and passes. */
@@ -156,6 +169,10 @@ public final class RowHistory {
 
   /** Returns false if the write is ignored. */
   public boolean carryOut(RowWrite write) {
+    return carryOut(write, null);
+  }
+
+  private boolean carryOut(RowWrite write, @Nullable Row parsed) {
     WriteStep step = write.step();
     hasPatches |= step != null && step.bound() != WriteStep.Bound.NONE;
     if (revision.stops(write.mark())) {
@@ -163,7 +180,7 @@ public final class RowHistory {
     }
     Entry entry = write.stored();
     if (step != null) {
-      if (!carryOut(step)) {
+      if (!carryOut(step, parsed == null ? parser.storedLine(step.line()) : parsed)) {
         return false;
       }
     } else {
@@ -177,8 +194,7 @@ public final class RowHistory {
   }
 
   /** Returns false if the line is ignored. */
-  private boolean carryOut(WriteStep step) {
-    Row line = parser.storedLine(step.line());
+  private boolean carryOut(WriteStep step, Row line) {
     Edit edit = line.edit();
     if (edit.upsert() && !exists()) {
       open = OpenRow.ofLine(line.values());

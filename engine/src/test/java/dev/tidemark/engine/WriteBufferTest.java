@@ -1,0 +1,335 @@
+package dev.tidemark.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.api.Json;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.engine.history.LastRevision;
+import dev.tidemark.engine.tail.TailParts;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TailEntry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * At every length, a slice with its tail in a {@link WriteBuffer} answers byte for byte as it does
+ * with segments that were built from the same writes.
+ */
+class WriteBufferTest {
+  private static final List<String> ANALYZERS =
+      List.of("folded", "english_folded", "standard", "english", "whitespace");
+
+  /** What built segments answered at a length. */
+  private record Asked(long length, SearchRequest request, String answer) {}
+
+  @TempDir Path folder;
+
+  private final List<TailEntry> tail = new ArrayList<>();
+  private SplittableRandom random;
+  private Shelf shelf;
+  private Samples samples;
+  private ShopSamples shop;
+  private ShardSet shards;
+
+  /** The entries through this one were overtaken by a seal, and so belong to the base. */
+  private long lastSeal;
+
+  private TailParts parts = TailParts.NONE;
+  private Slice built;
+
+  /** Answers for the shards that a split copy lacks. It follows no small write. */
+  private Slice rest;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 6));
+  }
+
+  @AfterEach
+  void closeShelf() throws IOException {
+    shelf.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyLengthAnswersAsBuiltSegmentsDo(int seed) throws IOException {
+    begin(seed);
+    for (int base = 0; base < 4; base++) {
+      WriteBuffer buffer = replayed();
+      var asked = new ArrayList<Asked>();
+      for (int step = 0; step < 20; step++) {
+        buffer.append(write());
+        asked.addAll(askBuilt(4));
+        if (random.nextInt(4) > 0) {
+          asked.subList(asked.size() - 4, asked.size()).forEach(each -> check(buffer, each));
+        }
+        check(buffer, asked.get(random.nextInt(asked.size())));
+      }
+      asked.reversed().forEach(each -> check(buffer, each));
+      WriteBuffer again = replayed();
+      asked.forEach(each -> check(again, each));
+      changeBase();
+    }
+  }
+
+  /** Days pass, so revisions are dated, expire, are inherited and are forgotten. */
+  @Test
+  void revisionsAgeAsInBuiltSegments() throws IOException {
+    begin(0);
+    SearchRequest all = SearchRequest.builder().limit(100).build();
+    for (int base = 0; base < 150; base++) {
+      WriteBuffer buffer = replayed();
+      for (int step = 0; step < 6; step++) {
+        buffer.append(write(step % 3 == 0 ? samples.guardedDeletes(4) : samples.edits(3)));
+        check(buffer, new Asked(buffer.length(), all, text(answer(build(tail), all))));
+      }
+      write(samples.guardedDeletes(8).stream().map(it -> Row.deleteOf(it.id())).toList());
+      flush(tail.size());
+      shelf.compact(_ -> true, shards, true);
+      pass(random.nextLong(3 * LastRevision.KEPT_EPOCHS));
+    }
+  }
+
+  @Test
+  void searchesNeedNoLockBesideTheWriter() throws Exception {
+    begin(5);
+    WriteBuffer buffer = replayed();
+    var asked = new ArrayList<Asked>();
+    for (int step = 0; step < 100; step++) {
+      write();
+      asked.addAll(askBuilt(2));
+    }
+    var appended = new AtomicInteger();
+    var searches = new Semaphore(0);
+    var readers = new ArrayList<Future<?>>();
+    try (var threads = Executors.newFixedThreadPool(3)) {
+      buffer.append(tail.get(appended.getAndIncrement()));
+      for (int reader = 0; reader < 3; reader++) {
+        SplittableRandom own = random.split();
+        readers.add(threads.submit(() -> follow(buffer, asked, appended, searches, own)));
+      }
+      for (TailEntry entry : tail.subList(1, tail.size())) {
+        searches.acquire(6);
+        buffer.append(entry);
+        appended.incrementAndGet();
+      }
+    }
+    for (Future<?> reader : readers) {
+      reader.get();
+    }
+  }
+
+  /** Searches the newest few lengths until all entries have been appended. */
+  private void follow(
+      WriteBuffer buffer,
+      List<Asked> asked,
+      AtomicInteger appended,
+      Semaphore searches,
+      SplittableRandom own) {
+    try {
+      for (int known; (known = 2 * appended.get()) < asked.size(); searches.release()) {
+        check(buffer, asked.get(known - 1 - own.nextInt(Math.min(known, 8))));
+      }
+    } finally {
+      searches.release(1 << 20); // The writer must not wait for a reader that has failed.
+    }
+  }
+
+  @Test
+  void aLineThatTheBaseOrTheBufferHasIsRefused() throws IOException {
+    begin(0);
+    TailEntry flushed = write();
+    flush(1);
+    WriteBuffer buffer = replayed();
+    assertThatThrownBy(() -> buffer.append(flushed)).isInstanceOf(IllegalArgumentException.class);
+    TailEntry later = write();
+    buffer.append(later);
+    assertThatThrownBy(() -> buffer.append(later)).isInstanceOf(IllegalArgumentException.class);
+    askBuilt(10).forEach(each -> check(buffer, each));
+  }
+
+  @Test
+  void noLengthIsServedBelowTheBaseOrPastTheEnd() throws IOException {
+    begin(0);
+    long flushed = write().change();
+    flush(1);
+    WriteBuffer buffer = replayed();
+    buffer.append(write());
+    for (long length : new long[] {flushed - 1, buffer.length() + 1}) {
+      assertThatThrownBy(() -> buffer.at(length)).isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  /** Few ids make long histories. Many make segments that are searched by masks. */
+  private void begin(int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    BuildRules rules = Samples.rules(List.of(1, 4, 3, 70).get(seed % 4)).inEpoch(5);
+    shelf = new Shelf(Engine.configured(), seed % 5 == 4 ? quantized(rules) : rules, folder);
+    int ids = List.of(12, 150, 1_500).get(seed % 3);
+    samples = new Samples(random, shelf.spec(), ids);
+    shop = new ShopSamples(random, shelf.spec());
+    shards = seed % 8 == 1 ? ShardSet.range(1, 3) : shelf.spec().allShards();
+    shelf.seal(samples.batch(2 * ids));
+    shelf.seal(shop.batch(ids / 3));
+    shelf.summarize();
+    rest = shelf.slice();
+  }
+
+  private static BuildRules quantized(BuildRules rules) {
+    CollectionSpec spec = rules.spec();
+    var look = new Field("look", FieldType.VECTOR, 4, Field.Quantization.INT8);
+    List<Field> fields =
+        spec.fields().stream().map(it -> it.type() == FieldType.VECTOR ? look : it).toList();
+    return rules.withSpec(
+        new CollectionSpec(spec.name(), 1, spec.shards(), 1, fields, spec.indexes()));
+  }
+
+  private List<Row> lines() {
+    int size = 1 + random.nextInt(random.nextInt(5) == 0 ? 80 : 4);
+    return switch (random.nextInt(8)) {
+      case 0 -> samples.batch(size);
+      case 1 -> shop.batch(size);
+      case 2 -> shop.patches(size);
+      case 3 -> samples.columnPatches(size, true);
+      case 4 -> samples.feed(size);
+      case 5 -> samples.guardedDeletes(size);
+      default -> samples.edits(size);
+    };
+  }
+
+  private TailEntry write() {
+    return write(lines());
+  }
+
+  private TailEntry write(List<Row> lines) {
+    var body = new ByteArrayOutputStream();
+    for (Row line : lines) {
+      body.writeBytes(line.line());
+      body.write('\n');
+    }
+    tail.add(shelf.entry(body.toByteArray(), lastSeal));
+    return tail.getLast();
+  }
+
+  private void changeBase() throws IOException {
+    flush(random.nextInt(tail.size()));
+    switch (random.nextInt(5)) {
+      case 0 -> lastSeal = shelf.seal(lines()).getFirst().change();
+      case 1 -> {
+        String analyzer = ANALYZERS.get(random.nextInt(ANALYZERS.size()));
+        shelf.want("title", new IndexSettings.Text(analyzer));
+        shelf.swap(random.nextInt(shelf.pieces.size()), "title");
+      }
+      case 2 -> {
+        var later = Field.of("later" + shelf.lastNumber(), FieldType.LONG);
+        shelf.rules = shelf.rules.withSpec(shelf.spec().withField(later, null));
+        rest = shelf.slice();
+      }
+      default -> {
+        flush(tail.size());
+        shelf.compact(_ -> random.nextInt(4) > 0, shelf.spec().allShards(), true);
+      }
+    }
+    pass(LastRevision.KEPT_EPOCHS * 2 / 3);
+  }
+
+  private void pass(long epochs) {
+    shelf.rules = shelf.rules.inEpoch(shelf.rules.age() + epochs);
+  }
+
+  private void flush(int entries) {
+    List<TailEntry> front = tail.subList(0, entries);
+    shelf.add(shelf.upload(shelf.builder().flush(front)), Segment.Origin.GATHER);
+    front.clear();
+  }
+
+  /** A buffer of the whole tail, on a base that is opened anew. */
+  private WriteBuffer replayed() throws IOException {
+    int overtaken = TailEntry.countThrough(tail, lastSeal);
+    parts = TailParts.NONE;
+    built = null;
+    WriteBuffer buffer = build(tail.subList(0, overtaken)).newBuffer();
+    tail.subList(overtaken, tail.size()).forEach(buffer::append);
+    return buffer;
+  }
+
+  private Slice build(List<TailEntry> entries) throws IOException {
+    parts =
+        TailParts.plan(shelf.spec(), shards, entries, List.of(parts), 1 << 20, TailParts.Joins.ALL)
+            .build(shelf.engine, shards, entries, shelf::keep);
+    built = shelf.sliceWith(parts, shards, built);
+    return built;
+  }
+
+  /** Some searches of the whole tail. Those with a cursor follow from the one before. */
+  private List<Asked> askBuilt(int count) throws IOException {
+    Slice slice = build(tail);
+    var asked = new ArrayList<Asked>();
+    for (SearchRequest request = search(); asked.size() < count; ) {
+      SearchResponse answer = answer(slice, request);
+      asked.add(new Asked(tail.getLast().change(), request, text(answer)));
+      boolean pages = answer.cursor() != null && random.nextBoolean();
+      request = pages ? request.toBuilder().offset(0).cursor(answer.cursor()).build() : search();
+    }
+    return asked;
+  }
+
+  private SearchRequest search() {
+    return switch (random.nextInt(8)) {
+      case 0 -> SearchRequest.builder().limit(1_000).build();
+      case 1 -> samples.search();
+      case 2 -> samples.browse();
+      case 3 -> samples.shopPage();
+      case 4 -> shop.search();
+      case 5 -> shop.shopPage().toBuilder().promote(shop.promoted()).build();
+      default -> EveryKeyTest.anySearch(random, shelf.spec());
+    };
+  }
+
+  private void check(WriteBuffer buffer, Asked asked) {
+    assertThat(text(answer(buffer.at(asked.length), asked.request)))
+        .as("at %d of %d: %s", asked.length, buffer.length(), asked.request)
+        .isEqualTo(asked.answer);
+  }
+
+  /** It asks the first shard apart, as if another node had it, for one search in two. */
+  private SearchResponse answer(Searchable copy, SearchRequest request) {
+    ShardSet first = request.limit() % 2 == 0 ? ShardSet.EMPTY : ShardSet.of(shards.first());
+    return Query.compile(shelf.spec(), request)
+        .answer(
+            1,
+            1,
+            round ->
+                List.of(
+                    copy.search(round, first, Shelf.noDeadline()),
+                    copy.search(round, shards.minus(first), Shelf.noDeadline()),
+                    rest.search(round, round.shards().minus(shards), Shelf.noDeadline())));
+  }
+
+  private static String text(SearchResponse answer) {
+    return new String(Json.write(answer), UTF_8);
+  }
+}
