@@ -1,6 +1,6 @@
 # The write buffer
 
-The engine has a write buffer that no copy uses yet. Its answers are right. **It is not fast enough:** a write of `prices` costs about 96 µs where the aim is 50, and it has no charge yet. The writer's half should stay. The readers of whole rows should be replaced, as the last section says.
+The engine has a write buffer that no copy uses yet, from commit 8b2cc572. Its answers are right. **It is not fast enough:** a write of `prices` costs about 96 µs where the aim is 50, and it has no charge yet. The writer's half should stay. The readers of whole rows should be replaced, as the last section says.
 
 ## The problem
 
@@ -32,7 +32,7 @@ A row whose text or vector is patched arrives as a whole, as it does today, so i
 
 ## What passes
 
-`WriteBufferTest` compares whole answers, as JSON, with those of `TailParts` built from the same entries. It draws whole rows, upserts, deletes, conditions, revisions, arrays, and patches that set or remove numbers, keywords, dates, texts and vectors. Its searches have every key, with cursors and typos. It asks at each new length, at old ones in any order, after a replay, on a split copy, and from three threads beside the writer. Between buffers the base takes flushes, seals that overtake entries, compactions, new analyzers and new fields, and revisions age.
+`WriteBufferTest` compares whole answers, as JSON, with those of `TailParts` built from the same entries. It draws whole rows, upserts, deletes, conditions, revisions, arrays, and patches that set or remove numbers, keywords, dates, texts and vectors. Its searches have every key, with cursors and typos. It asks at each new length, at old ones in any order, after a replay, on a split copy, and from three threads beside the writer. Between buffers the base takes flushes, seals that overtake entries, compactions, new analyzers and new fields, and revisions age. It runs six seeds, and has passed 48 with `-Dseeds=48`.
 
 Seven mutants each fail it: a line's age dropped, the revision not carried from one state to the next, deaths not undone for an older length, later layers kept for one, removed fields kept, later arrivals not masked, and a cursor that stops among one id's rows.
 
