@@ -221,9 +221,12 @@ final class QueryPlan {
     float share = fields.get(each.field).weight() * sought.share();
     if (sought.synonym()) {
       Closeness closeness = each.wanted.closeness();
-      float factor = share * closeness.share * synonymRarity(each.wanted);
       field.ofPhrase(
-          each.wanted.terms(), rows -> found.accept(new Postings(rows, closeness, factor, keeps)));
+          each.wanted.terms(),
+          rows -> {
+            float factor = share * closeness.share * synonymRarity(each.wanted);
+            found.accept(new Postings(rows, closeness, factor, keeps));
+          });
       return;
     }
     Variants variants = each.wanted.terms().getFirst();

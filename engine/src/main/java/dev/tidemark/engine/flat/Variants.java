@@ -76,6 +76,9 @@ final class Variants {
   private long finished;
   private long corrected;
 
+  /** Until then those have only the listed terms. Few halves of words ever need the rest. */
+  private boolean counted;
+
   /**
    * The variants of a term.
    *
@@ -103,18 +106,10 @@ final class Variants {
       inForms = Math.max(inForms, list(accentedStem, Closeness.FORM));
     }
     forms = reach == Reach.STRICT || analysis.stems() ? null : EnglishForms.of(term);
-    scanForms(table, t -> inForms += table.count(t));
     inForms += reach == Reach.STRICT ? 0 : listIrregular(term, Closeness.FORM);
-    finished = inForms;
     for (String other : ends == null ? List.<String>of() : ends.others()) {
       finished = Math.max(finished, list(other, Closeness.COMPLETION));
     }
-    if (completions != null) {
-      finished = completions.mostRows(table, finished);
-    } else {
-      scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
-    }
-    corrected = finished;
     if (reach.compareTo(Reach.FORMS) > 0 && mayHaveTypos(term)) {
       shared = EnglishForms.isLetters(term) ? vocabulary.shared.get() : SharedTerms.NONE;
       allowTypos(term, reach);
@@ -123,6 +118,7 @@ final class Variants {
 
   /** Adds terms that finish the word without starting with it. They must not be listed yet. */
   Variants orFinishedAs(List<String> terms) {
+    count();
     for (String term : terms) {
       listed.add(new Listed(term.getBytes(UTF_8), Closeness.COMPLETION));
       finished = Math.max(finished, table.count(listed.getLast().term));
@@ -171,6 +167,21 @@ final class Variants {
     scanTypos(
         shared.terms,
         (closeness, t) -> corrections.add(new Listed(shared.terms.term(t), closeness)));
+  }
+
+  private void count() {
+    if (counted) {
+      return;
+    }
+    counted = true;
+    scanForms(table, t -> inForms += table.count(t));
+    finished = Math.max(finished, inForms);
+    if (completions != null) {
+      finished = completions.mostRows(table, finished);
+    } else {
+      scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
+    }
+    corrected = finished;
     scanTypos(
         table,
         (closeness, t) -> {
@@ -218,6 +229,7 @@ final class Variants {
    * a word in the rarest way would come first.
    */
   float rarity(Closeness closeness) {
+    count();
     return table.rarity(closeness.addsUp() ? inForms : closeness.isTypo() ? corrected : finished);
   }
 
@@ -293,12 +305,13 @@ final class Variants {
     }
   }
 
+  /** Gives those but the word itself. */
   private void scanForms(Dictionary terms, IntConsumer found) {
     if (forms != null) {
       forms.scanCandidates(
           terms,
           t -> {
-            if (isOtherForm(terms.term(t))) {
+            if (terms.compare(t, word) != 0 && forms.includes(terms.term(t))) {
               found.accept(t);
             }
           });
