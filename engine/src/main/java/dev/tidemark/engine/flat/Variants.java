@@ -164,9 +164,8 @@ final class Variants {
             }
           });
     }
-    scanTypos(
-        shared.terms,
-        (closeness, t) -> corrections.add(new Listed(shared.terms.term(t), closeness)));
+    Dictionary near = shared.terms.acceptedBy(typos);
+    scanTypos(near, (closeness, t) -> corrections.add(new Listed(near.term(t), closeness)));
   }
 
   private void count() {

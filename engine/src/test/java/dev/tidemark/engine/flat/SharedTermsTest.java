@@ -58,7 +58,7 @@ class SharedTermsTest {
       assertThat(shared.covers(gone)).isFalse();
     }
     assertThat(shared.of(indexes)).isSameAs(shared);
-    assertThat(shared.of(List.of()).terms.size()).isZero();
+    assertThat(shared.of(List.of()).terms.bytes()).isZero();
   }
 
   @Test
