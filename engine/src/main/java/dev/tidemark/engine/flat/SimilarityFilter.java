@@ -28,7 +28,10 @@ record SimilarityFilter(VectorIndex.Scorer scorer, float least, boolean scores, 
 
   /** Rough scores differ between machines, so the exact cosine decides where it is close. */
   void apply(Block block) throws IOException {
-    scorer.roughly(block);
+    scorer.dropSomeBelow(least, block);
+    if (block.size > 0) {
+      scorer.roughly(block);
+    }
     int kept = 0;
     for (int i = 0; i < block.size; i++) {
       float over = 2 * block.scores[i] - 1 - least;
