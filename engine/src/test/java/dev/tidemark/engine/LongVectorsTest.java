@@ -8,7 +8,6 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
-import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.VectorQuery;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Field;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -87,27 +85,6 @@ class LongVectorsTest extends ShelfTest {
       found += nearest(walked, target, 12).equals(nearest(scanned, target)) ? 1 : 0;
     }
     assertThat(found).isGreaterThanOrEqualTo(90);
-  }
-
-  @Test
-  void sketchesRuleOutNoRowThatIsNearEnough() throws IOException {
-    shelf.seal(
-        IntStream.range(0, 1_200)
-            .mapToObj(n -> parser.row("p" + n, n % 9 == 0 ? Map.of() : Map.of("look", vector(1))))
-            .toList());
-    Slice scanned = shelf.slice();
-    shelf.compact(_ -> true, shelf.spec().allShards(), true);
-    Slice sketched = shelf.slice();
-    long found = 0;
-    for (double least : new double[] {-0.9, 0, 0.3, 0.5, 0.7, 0.9, 1}) {
-      var near = new VectorQuery("look", vector(1), 0).withMinSimilarity(least);
-      var request = SearchRequest.builder().vector(near).select(List.of()).build();
-      SearchResponse answer = shelf.search(sketched, request);
-      assertThat(answer.hits()).isEqualTo(shelf.search(scanned, request).hits());
-      assertThat(answer.total()).isEqualTo(shelf.search(scanned, request).total());
-      found += answer.total();
-    }
-    assertThat(found).isGreaterThan(1_500);
   }
 
   private float[] near(float[] centre) {

@@ -31,9 +31,6 @@ final class FlatVectorIndex implements VectorIndex {
   /** A vector that is this many times shorter than the longest would lose too many digits. */
   private static final float MUCH_SHORTER = 64;
 
-  /** So many sketches are compared in the time of one vector. */
-  private static final int SKETCHES_PER_VECTOR = 2;
-
   private final IndexLabel label;
   private final ByteBuffer bytes;
   private final int inverses;
@@ -142,10 +139,6 @@ final class FlatVectorIndex implements VectorIndex {
     private final @Nullable RandomVectorScorer inPlace;
 
     private final @Nullable Int8Scorer quantized;
-    private Sketches.@Nullable Ceiling ceiling;
-
-    /** The vectors that the ceiling has saved reading, less what its own reads have cost. */
-    private int saved = Block.CAPACITY;
 
     RowScorer(float[] sought, RowsObject rows, int place) throws IOException {
       this.sought = sought;
@@ -214,21 +207,6 @@ final class FlatVectorIndex implements VectorIndex {
         best = score > best ? score : best;
       }
       return best;
-    }
-
-    @Override
-    public void dropSomeBelow(float least, Block block) {
-      if (sketches == null || saved < 0) {
-        return;
-      }
-      ceiling = ceiling == null ? sketches.ceiling(target) : ceiling;
-      int kept = 0;
-      for (int i = 0; i < block.size; i++) {
-        block.rows[kept] = block.rows[i];
-        kept += ceiling.of(block.rows[i]) < least ? 0 : 1;
-      }
-      saved += block.size - kept - block.size / SKETCHES_PER_VECTOR;
-      block.size = kept;
     }
 
     @Override

@@ -28,10 +28,7 @@ record SimilarityFilter(VectorIndex.Scorer scorer, float least, boolean scores, 
 
   /** Rough scores differ between machines, so the exact cosine decides where it is close. */
   void apply(Block block) throws IOException {
-    scorer.dropSomeBelow(least, block);
-    if (block.size > 0) {
-      scorer.roughly(block);
-    }
+    scorer.roughly(block);
     int kept = 0;
     for (int i = 0; i < block.size; i++) {
       float over = 2 * block.scores[i] - 1 - least;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's unit vector in four bits a dimension. A walk through a graph spends its time waiting
- * for memory, and these are an eighth as much of it. They only choose candidates, or rule rows out.
+ * for memory, and these are an eighth as much of it. They only choose candidates.
  *
  * <p>A sketch is of the vector less the segment's mean. Some models give every text one very large
  * component, which would otherwise leave the others no bits. See {@code LongVectorsTest}.
@@ -96,59 +96,9 @@ record Sketches(ByteBuffer bytes, int start, int rows, int dimensions) {
 
   /** Gives about the cosine, less a constant, and the same on every machine. */
   Scorer scorer(float[] target) {
-    return new Scorer(sketch(target, mean()));
-  }
-
-  private float[] mean() {
     var mean = new float[dimensions];
     bytes.slice(start, Float.BYTES * dimensions).order(bytes.order()).asFloatBuffer().get(mean);
-    return mean;
-  }
-
-  /** {@code target} has unit length. */
-  Ceiling ceiling(float[] target) {
-    return new Ceiling(target, mean());
-  }
-
-  /**
-   * What a row's cosine with a target cannot exceed. A {@link Scorer} errs in two ways. Each of the
-   * row's components is off by at most half a step. And what the target's sketch has lost counts
-   * for at most its length times the row's distance from the mean ({@code SketchesTest}).
-   */
-  final class Ceiling {
-    /** More than a score's sums of floats can be off by, for each dimension. */
-    private static final float ROUNDING = 5e-6f;
-
-    private final Scorer scorer;
-    private final float constant;
-    private final float meanSquared;
-    private final float perStep;
-    private final float perDistance;
-
-    private Ceiling(float[] target, float[] mean) {
-      scorer = new Scorer(sketch(target, mean));
-      double magnitudes = 0;
-      double lostSquared = 0;
-      for (int i = 0; i < dimensions; i++) {
-        int digit = scorer.wanted[i / 2] >> (4 * (i % 2)) & HIGHEST;
-        double kept = scorer.lowest + (double) scorer.step * digit;
-        double lost = (double) target[i] - mean[i] - kept;
-        magnitudes += Math.abs(kept);
-        lostSquared += lost * lost;
-      }
-      constant = (float) VectorIndex.dot(target, mean) + ROUNDING * dimensions;
-      meanSquared = (float) VectorIndex.dot(mean, mean);
-      perStep = (float) magnitudes / 2;
-      perDistance = (float) Math.sqrt(lostSquared);
-    }
-
-    /** Of a row that has a vector. */
-    float of(int row) {
-      float step = bytes.getFloat(at(row) + Float.BYTES);
-      float alongMean = bytes.getFloat(at(row) + 3 * Float.BYTES);
-      float distance = (float) Math.sqrt(Math.max(0, 1 - 2 * alongMean - meanSquared) + ROUNDING);
-      return constant + scorer.score(row) + perStep * step + perDistance * distance;
-    }
+    return new Scorer(sketch(target, mean));
   }
 
   final class Scorer implements RandomVectorScorer {

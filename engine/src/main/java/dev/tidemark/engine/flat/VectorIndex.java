@@ -28,9 +28,6 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
     /** Gives a block's rows about (1 + cosine) / 2, by SIMD, and returns the highest. */
     float roughly(Block block) throws IOException;
 
-    /** Drops any rows of a block whose cosines it can quickly tell to be under {@code least}. */
-    default void dropSomeBelow(float least, Block block) {}
-
     /** The cosine of a row of the block that was last scored. It is the same on every machine. */
     float exactly(Block block, int index) throws IOException;
 
