@@ -41,11 +41,11 @@ Both sets shaped these rules, so neither figure is of unseen data.
 | A cosine, found through the graph | A graph misses other rows under each filter, so counts would not hold. |
 | A cosine, by comparing every passing row | Built. It is `min_similarity`, or 0.5. |
 
-The default is a judgement, and no model was measured. The scan costs what a search with `min_similarity` does, where a hybrid search used to walk a graph. That was not timed. An unfiltered walk that floods outwards to the bound would give one set for all filters, and is the next thing to try.
+The default is a judgement, and no model was measured. The scan costs what a search with `min_similarity` does, where a hybrid search used to walk a graph. It is [timed below](#winning-the-time-back). An unfiltered walk that floods outwards to the bound would give one set for all filters, and is the next thing to try.
 
 ## What it costs
 
-Relevance is above Lucene's on all three sets, and within 0.012 of 0.6.0's either way. The time of a keystroke was meant to stay, and did not. These are mean ms of `tidemark bench typing --rows 1500000 --seed 1 --warmup 2 --searches 300`, three runs of each release in turn, on 32 otherwise idle AMD EPYC cores. The cores waited 0.3 to 1.8 s for their host in a run, and every checked answer was right.
+Relevance is above Lucene's on all three sets, and within 0.012 of 0.6.0's either way. The time of a keystroke was meant to stay, and at first did not. These are mean ms of `tidemark bench typing --rows 1500000 --seed 1 --warmup 2 --searches 300`, three runs of each release in turn, on 32 otherwise idle AMD EPYC cores. The cores waited 0.3 to 1.8 s for their host in a run, and every checked answer was right.
 
 | search | 0.6.0 | tiers |
 | --- | --- | --- |
@@ -56,7 +56,38 @@ Relevance is above Lucene's on all three sets, and within 0.012 of 0.6.0's eithe
 | a word, with facets | 6.0, 7.1, 7.3 | 10.4, 10.3, 9.3 |
 | a word, in stock first | 2.7, 2.9, 2.6 | 4.8, 4.9, 4.9 |
 
-A keystroke's p95 is about 10 ms in both, since single letters have no typos. Each word of four letters or more adds about 1.6 ms, for which every search now seeks typos and halves. That was not profiled. Three things may win it back: keeping a word's corrections with the slice's dictionary, since the next keystroke asks for them again; not scoring a level whose rows cannot reach the page; and leaving halves to the second tier. The made-up words of `bench prices` have dozens of neighbours each, so its queries should slow by more, which was not timed.
+A keystroke's p95 was about 10 ms in both, since single letters have no typos. Each word of four letters or more added about 1.6 ms.
+
+## Winning the time back
+
+We profiled the engine alone with JFR, on 750,000 rows of `bench typing` in eight segments, with new words in every search. The figures are one thread's CPU time in ms, on a machine with four runnable threads for each core, so differences under a fifth mean little. No change altered an answer: a hash of the totals, ids and scores of every timed search stayed the same.
+
+| | two words | three words | a keystroke | one word |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 0.95 | 1.4 | 2.1 | 1.6 |
+| tiers | 2.7 | 3.7 | 3.0 | 2.6 |
+| and counting only when a score needs it | 2.2 | 2.8 | | |
+| and a front-coded dictionary | 1.1 | 1.4 | 2.4 | 2.1 |
+
+Three of these rows ran side by side. The third ran earlier, when the tiers alone took 2.8 and 4.1.
+
+The floor is 0.6.0's time and two walks for each word, through the slice's dictionary and through the summary, of about 0.1 ms each. We had guessed that scoring the rows with typos was much of the cost. For two and three words, finding and scoring rows was under a tenth.
+
+**Halves, a quarter of the time.** Each half of each cut stemmed all the summary's terms that start like it, to find a rarity that is used only where a field has both halves. `Variants` now counts on demand.
+
+**Typos, nearly half.** The slice's [one dictionary](searching-while-typing.md) was hardly in use. It must fit into a 128th of its indexes' bytes, and these 150,000 words took 1.86 MB, which needs about two million rows. Below that, each word was sought in each index, which went unnoticed while few searches had typos. Front-coded, the words take 0.72 MB. That has a price where the old one did fit: a walk for the likely typos takes 106 µs in place of 68, and one for two typos 506 in place of 324. The old walk jumped to the next byte that could match, and this one could too.
+
+**A hybrid search is not cured.** With 40,000 vectors of 384 it took 4.0 ms in 0.6.0 and 7.0 with its scan, and in a quieter run 3.6 and 5.9. The scan reads 61 MB at 40 to 75 ns a row, the speed of memory. A row's sketch is a seventh as long, and its rounding has a bound, so we built a ceiling for the cosine from it, which spared reading the far rows. Answers stayed the same, but Lucene's product of two sketches takes over 30 ns. Side by side, the scan was 32% of the search in place of 33%, and at a `min_similarity` of 0.15, where the ceiling rules out nothing, 37% in place of 34%. The commit "Rule far rows out by their sketches" has it, and the next removes it. It may pay with a faster product, or on vectors far larger than the CPU's cache.
+
+We did not try the three ideas that we had before the profile. Keeping a word's corrections would now save 0.1 ms, for repeated words only. Leaving halves to the second tier, or skipping a level's scores, would save less.
+
+What is left:
+
+- **Small collections.** A `query` of 1,600 rows like those of `bench prices` took 0.15 ms in 0.6.0 and takes 0.3, with these changes or without. It matches 288 rows in place of 153, and a third of its time goes to seeking typos in indexes that are too small to pay for a dictionary. `bench prices` itself was not run.
+- **Catalogues in between** have no room for the dictionary either. With this vocabulary that is below roughly 700,000 rows, where only the first change helps.
+- **A hybrid search grows with the passing rows.** At this rate 500,000 vectors would add 20 to 40 ms of CPU.
+- **One word** takes a third longer than in 0.6.0. Half of that is planning, and the rest is spread over grading its rows by level.
+- `bench typing` was not run again through HTTP.
 
 ## Beside release 0.6.0
 

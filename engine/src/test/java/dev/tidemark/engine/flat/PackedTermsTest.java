@@ -33,8 +33,7 @@ class PackedTermsTest {
     for (int i = 0; i < 600; i++) {
       String whole = words.get(i);
       String word = whole.substring(0, Math.min(whole.length(), 40));
-      List<Typos> kinds =
-          List.of(Typos.one(word, true), Typos.later(word, false), Typos.two(word));
+      List<Typos> kinds = List.of(Typos.one(word, true), Typos.later(word, false), Typos.two(word));
       var typos = new TypoAutomaton(List.of(kinds.get(i % kinds.size())));
       var expected = new ArrayList<String>();
       typos.scan(plain, (_, t) -> expected.add(new String(plain.term(t), UTF_8)));
