@@ -2,25 +2,13 @@ package dev.tidemark.node.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.tidemark.api.LineIds;
-import dev.tidemark.engine.RowTable;
-import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import java.nio.charset.StandardCharsets;
+import dev.tidemark.node.http.UnansweredWrites.Turn;
+import dev.tidemark.node.http.UnansweredWrites.Write;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on writes without a token in the order in which they came, if they share a row. Their
@@ -35,12 +23,7 @@ final class PlainWriteOrder {
   private static final Set<String> OF_ANY_ROW =
       Set.of("delete_rows", "draft_delete_rows", "rollback");
 
-  private record Place(String collection, long number) {}
-
-  private final NavigableMap<Place, Write> unanswered =
-      new ConcurrentSkipListMap<>(
-          Comparator.comparing(Place::collection).thenComparingLong(Place::number));
-  private final AtomicLong arrivals = new AtomicLong();
+  private final UnansweredWrites unanswered = new UnansweredWrites();
 
   Endpoint applyTo(Endpoint call) {
     return call.takesRows() || OF_ANY_ROW.contains(call.name())
@@ -57,102 +40,34 @@ final class PlainWriteOrder {
     if (request.writeToken() != null) {
       return call.handler().apply(request);
     }
-    var place = new Place(request.collection(), arrivals.incrementAndGet());
     if (!call.takesRows()) {
-      return turn(place, null, request).thenCompose(call.handler());
+      return after(unanswered.ofAnyRow(request.collection()), request).thenCompose(call.handler());
     }
-    var write = new Write(request);
-    unanswered.put(place, write);
-    return turn(place, write, request)
-        .thenCompose(call.handler())
-        .whenComplete(
-            (_, _) -> {
-              unanswered.remove(place);
-              write.answered.complete(true);
-            });
+    Write write = unanswered.add(request.collection(), request.idempotencyKey(), request.body());
+    return after(write, request).thenCompose(call.handler()).whenComplete((_, _) -> write.end());
   }
 
   /** Completes on the request's own event loop. */
-  private CompletableFuture<Request> turn(Place place, @Nullable Write own, Request request) {
-    List<Collection<Write>> earlier = before(place);
-    return earlier.stream().allMatch(Collection::isEmpty)
+  private static CompletableFuture<Request> after(Turn turn, Request request) {
+    return turn.isFirst()
         ? CompletableFuture.completedFuture(request)
-        : CompletableFuture.runAsync(() -> await(earlier, own), Thread::startVirtualThread)
+        : CompletableFuture.runAsync(() -> await(turn), Thread::startVirtualThread)
             .thenApplyAsync(_ -> request, request.origin().caller().channel().eventLoop());
   }
 
-  /**
-   * A collection's write reaches its drafts, so their writes wait for it. A draft's write changes
-   * no other rows than its own, and a rebuild would hold up the live feed if that waited for it.
-   */
-  private List<Collection<Write>> before(Place place) {
-    return Stream.of(place.collection(), DraftName.owner(place.collection()))
-        .distinct()
-        .map(
-            name ->
-                unanswered
-                    .subMap(new Place(name, 0), true, new Place(name, place.number()), false)
-                    .descendingMap()
-                    .values())
-        .toList();
-  }
-
-  private void await(List<Collection<Write>> earlier, @Nullable Write own) {
+  private static void await(Turn turn) {
     long deadline = System.nanoTime() + LONGEST_WAIT.toNanos();
-    if (earlier.stream()
-        .flatMap(Collection::stream)
-        .anyMatch(other -> other.holdsUp(own) && !other.isAnsweredBy(deadline))) {
+    if (!turn.heldUpBy().allMatch(other -> isAnsweredBy(other, deadline))) {
       throw new TidemarkException(
           ErrorCode.OVERLOADED, "earlier writes of these rows are still under way on this node");
     }
   }
 
-  private static final class Write {
-    final CompletableFuture<Boolean> answered = new CompletableFuture<>();
-    private final @Nullable String key;
-    private final byte[] body;
-
-    /**
-     * Sorted, and read only once another call overlaps this. With 32 bits, any two large batches
-     * would seem to share a row.
-     */
-    private long @Nullable [] idHashes;
-
-    Write(Request request) {
-      key = request.idempotencyKey();
-      body = request.body();
-    }
-
-    /** Null stands for a call about any row. A repeat of this very write may overtake it. */
-    boolean holdsUp(@Nullable Write later) {
-      if (later == null) {
-        return idHashes().length > 0;
-      }
-      return (key == null || !key.equals(later.key)) && intersect(idHashes(), later.idHashes());
-    }
-
-    boolean isAnsweredBy(long deadline) {
-      return answered
-          .copy()
-          .completeOnTimeout(false, deadline - System.nanoTime(), NANOSECONDS)
-          .join();
-    }
-
-    private synchronized long[] idHashes() {
-      if (idHashes == null) {
-        LongStream.Builder hashes = LongStream.builder();
-        var _ =
-            LineIds.read(
-                body, id -> hashes.add(RowTable.hashOf(id.getBytes(StandardCharsets.UTF_8))));
-        idHashes = hashes.build().sorted().toArray();
-      }
-      return idHashes;
-    }
-
-    private static boolean intersect(long[] some, long[] others) {
-      return some.length > others.length
-          ? intersect(others, some)
-          : Arrays.stream(some).anyMatch(hash -> Arrays.binarySearch(others, hash) >= 0);
-    }
+  private static boolean isAnsweredBy(Write write, long deadline) {
+    return write
+        .answered
+        .copy()
+        .completeOnTimeout(false, deadline - System.nanoTime(), NANOSECONDS)
+        .join();
   }
 }
