@@ -5,7 +5,7 @@ enum Purpose {
   CURRENT,
   NEXT,
   STAGED,
-  /** A page of a parked slice reads it. */
+  /** A page of a parked slice reads it, or has left it as one of the {@link Loans}. */
   PAGE,
   SUPERSEDED
 }
