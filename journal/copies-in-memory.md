@@ -58,7 +58,7 @@ One node, with files in the page cache, on an idle machine of 32 cores. Releases
 
 So a load costs 0.35 ms more for each MiB, and memory is held once and given back as before. The first table had led us to expect no cost. The likely reason is that there the reading dominated, whereas a real checksum is quick beside clearing and filling new pages. A load from the store also waits for the network, and was not timed, nor were searches.
 
-The page is the real price. Each one loads its whole version, and now copies it. Keeping a replaced version loaded between pages is the cure, and [has followed](loans-to-pages.md).
+The page is the real price. Each one loads its whole version, and now copies it. Keeping a replaced version loaded between pages is the cure, as it was before.
 
 `FloodTest`'s pinned readers timed out once, on a machine with five times more work than cores. In a second such run, which passed, the node spent 9.4 s of the flood in its own code and 0.6 s in the kernel, where the copies are made. So we take that failure for a lack of cores.
 

@@ -20,8 +20,6 @@ With the marks kept, segments are independent, so a page can search a few at a t
 
 A claim is granted whole or not at all, and the summary is part of each, so no page holds room while it waits for more. While another load lacks room, pages go one at a time, and loads are started first. Without that, overlapping pages could keep a compaction's room in use for ever.
 
-Since then, what a page has loaded [stays for the next pages](loans-to-pages.md).
-
 ## Patched rows
 
 They were mapped from temporary files and left to the garbage collector, which has no reason to run for memory that it cannot see: a node with a budget of 128 MiB grew to 1,260. They are now objects in the ledger, charged 2 MiB at a time as the open builds them. That also lets a pin keep them like any other segment, with no copy for each version.

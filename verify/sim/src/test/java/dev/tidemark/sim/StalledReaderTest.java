@@ -73,21 +73,6 @@ class StalledReaderTest extends Script {
     assertThat(pinned).noneMatch(sim.store::has);
   }
 
-  @Test
-  void whatAPageHasLoadedStaysForTheNextButNotForAWholeExport() {
-    Answer<?> first = openCursor();
-    compact();
-    settle();
-    for (int page = 0; page < 8; page++) {
-      assertThat(nextPage(first).answer.version()).isEqualTo(first.version());
-      run(SECOND);
-      assertThat(entry.memory().loaded()).containsAll(pinned);
-    }
-    run(3 * SECOND);
-    assertThat(holdsAny(entry, pinned)).isFalse();
-    assertThat(nextPage(first).answer.version()).isEqualTo(first.version());
-  }
-
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aPinEndsWithItsCollectionHoweverItsNodeHearsOfThat(boolean createdAgain, boolean cutOff) {

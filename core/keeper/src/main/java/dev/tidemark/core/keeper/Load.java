@@ -2,7 +2,6 @@ package dev.tidemark.core.keeper;
 
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.StoredObject;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt to bring an object into memory. Its charge is already in the ledger. */
 public final class Load {
@@ -11,7 +10,6 @@ public final class Load {
   final Resident resident;
   final Lanes.Lane lane;
   final long startedAtMs;
-  private final @Nullable ParkedSlice forPageOf;
   private volatile long bytes;
 
   /** The bytes that the keeper last saw, and when they last grew. */
@@ -30,15 +28,6 @@ public final class Load {
     this.lane = lane;
     this.startedAtMs = nowMs;
     this.seenAtMs = nowMs;
-    this.forPageOf =
-        resident.claims.stream().allMatch(claim -> claim.read != null)
-            ? resident.claims.getFirst().read
-            : null;
-  }
-
-  /** The slice whose page wanted the object, if nothing but pages did. */
-  public @Nullable ParkedSlice forPageOf() {
-    return forPageOf;
   }
 
   public CollectionSpec spec() {

@@ -13,9 +13,6 @@ final class ObjectClaim {
   /** Whose it is, once it has been taken. */
   @Nullable Account account;
 
-  /** What it is for, if it is a page's. */
-  @Nullable ParkedSlice read;
-
   /** How many of its objects are not loaded yet. */
   int missing;
 

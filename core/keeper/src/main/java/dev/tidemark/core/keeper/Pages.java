@@ -4,7 +4,6 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.LayerPieces;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads parked slices within the budget. A page takes a passing claim for some of its segments, has
  * them read, and gives the claim back before it takes the next. A claim is granted whole, so no
- * page holds room while it waits for more. What it had to load may stay as {@link Loans}.
+ * page holds room while it waits for more.
  *
  * <p>A claim is for what is in memory anyway, and as much more as fits in half of the free room, or
  * else for one segment. Other loads come first. While one lacks room the pages take turns, so that
@@ -40,9 +39,6 @@ final class Pages {
 
     List<Piece> claimed = List.of();
 
-    /** Those of the claim's objects that were not in memory. */
-    List<StoredObject> fetched = List.of();
-
     Page(ParkedSlice slice, ShardSet shards, PageReader reader, long deadlineMs) {
       this.slice = slice;
       this.reader = reader;
@@ -60,15 +56,13 @@ final class Pages {
 
   private final ResidentLedger ledger;
   private final Parking<?> parking;
-  private final Loans loans;
   private final ViewKeeper.Io<?> io;
   private final Account account = new Account(() -> {});
 
   /** Those that are not being read. One that has begun goes before those that have not. */
   private final SequencedSet<Page> waiting = new LinkedHashSet<>();
 
-  Pages(ResidentLedger ledger, Parking<?> parking, Loans loans, ViewKeeper.Io<?> io) {
-    this.loans = loans;
+  Pages(ResidentLedger ledger, Parking<?> parking, ViewKeeper.Io<?> io) {
     this.ledger = ledger;
     this.parking = parking;
     this.io = io;
@@ -106,12 +100,10 @@ final class Pages {
     var pieces = new ArrayList<>(page.common);
     long bytes = ledger.bytesToLoad(page.common);
     long least = bytes;
-    long smallest = page.unread.isEmpty() ? 0 : Long.MAX_VALUE;
     // An own engine's segments may hide each other's rows, so it is given all of them at once.
     boolean whole = page.slice.spec().opaque() || !page.reader.readsInParts();
     for (List<Piece> segment : page.unread.values()) {
       long more = ledger.bytesToLoad(segment);
-      smallest = Math.min(smallest, more);
       if (more == 0 || bytes + more <= (bytes == least ? room : room / 2) || whole) {
         pieces.addAll(segment);
         bytes += more;
@@ -119,21 +111,13 @@ final class Pages {
     }
     if (bytes <= room && (pieces.size() > page.common.size() || page.unread.isEmpty())) {
       page.claim = new ObjectClaim(Purpose.PAGE, () -> {});
-      page.claim.read = page.slice;
       page.claimed = pieces;
-      List<StoredObject> objects = Piece.objectsOf(pieces);
-      page.fetched = objects.stream().filter(object -> !ledger.isCharged(object)).toList();
-      ledger.take(page.claim, page.slice.spec(), account, objects);
+      ledger.take(page.claim, page.slice.spec(), account, Piece.objectsOf(pieces));
       ledger.startLoads();
-    } else if ((whole ? bytes : least + smallest) <= room + loans.bytes()) {
-      loans.endAll();
     }
   }
 
   private void wasRead(Page page, boolean goOn) {
-    if (goOn) {
-      page.fetched.forEach(object -> loans.keep(page.slice.spec(), account, object));
-    }
     if (goOn && !page.unread.isEmpty()) {
       giveBack(page);
       waiting.addFirst(page);

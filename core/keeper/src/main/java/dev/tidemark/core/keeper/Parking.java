@@ -14,14 +14,13 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that pinned cursors keep on this node's disk. A slice with a {@link Lease} is parked
  * when the planner lets go of it: its marks are written out, and each of its objects leaves a file
- * behind when it is freed. So a pin holds no memory but its {@link Loans}, which give way.
+ * behind when it is freed. So a pin holds no memory, and nothing ever waits for one.
  *
  * <p>Past the quota, the slice that was parked first goes.
  */
@@ -33,7 +32,6 @@ final class Parking<S> {
 
   private final ViewKeeper.Io<S> io;
   private final long quotaBytes;
-  private final Consumer<StoredObject> whenUnpinned;
 
   /** The one that expires first is first. */
   private final SequencedMap<Lease.Id, Held> leases = new LinkedHashMap<>();
@@ -46,8 +44,7 @@ final class Parking<S> {
   private final Set<StoredObject> filed = new HashSet<>();
   private long bytes;
 
-  Parking(ViewKeeper.Io<S> io, long quotaBytes, Consumer<StoredObject> whenUnpinned) {
-    this.whenUnpinned = whenUnpinned;
+  Parking(ViewKeeper.Io<S> io, long quotaBytes) {
     this.io = io;
     this.quotaBytes = quotaBytes;
   }
@@ -144,14 +141,11 @@ final class Parking<S> {
   }
 
   private void release(StoredObject object) {
-    if (references.merge(object, -1, (count, _) -> count == 1 ? null : count - 1) != null) {
-      return;
-    }
-    if (filed.remove(object)) {
+    if (references.merge(object, -1, (count, _) -> count == 1 ? null : count - 1) == null
+        && filed.remove(object)) {
       bytes -= object.length();
       io.delete(object);
     }
-    whenUnpinned.accept(object);
   }
 
   long bytes() {

@@ -5,7 +5,7 @@ enum Purpose {
   CURRENT,
   NEXT,
   STAGED,
-  /** A page of a parked slice reads it, or has left it as one of the {@link Loans}. */
+  /** A page of a parked slice reads it. */
   PAGE,
   SUPERSEDED
 }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +42,6 @@ final class ResidentLedger {
 
   /** The charges of the loads and objects, and of patched rows that opens are still building. */
   private final AtomicLong charged = new AtomicLong();
-
-  private final AtomicBoolean refused = new AtomicBoolean();
 
   private long pinnedLineBytes;
   private long serial;
@@ -79,17 +76,8 @@ final class ResidentLedger {
 
   /** Takes room for patched rows, from any thread. False if there is none. */
   boolean tryCharge(long bytes) {
-    long before = charged.getAndUpdate(now -> now + bytes <= budgetBytes ? now + bytes : now);
-    boolean fits = before + bytes <= budgetBytes;
-    if (!fits) {
-      refused.set(true);
-    }
-    return fits;
-  }
-
-  /** Whether {@link #tryCharge} has found no room since this was last asked. */
-  boolean takeRefusal() {
-    return refused.getAndSet(false);
+    return charged.getAndUpdate(now -> now + bytes <= budgetBytes ? now + bytes : now) + bytes
+        <= budgetBytes;
   }
 
   /** Gives back what {@link #tryCharge} took for rows that could not be kept. */
@@ -124,12 +112,7 @@ final class ResidentLedger {
 
   /** Whether more is free than the planner ever leaves a full node. */
   boolean hasAmpleRoom() {
-    return spareRoom() > 0;
-  }
-
-  /** By how much. */
-  long spareRoom() {
-    return room() - budgetBytes / AMPLE_SHARE;
+    return room() > budgetBytes / AMPLE_SHARE;
   }
 
   /** Enters patched rows that are charged and in memory already. A claim must follow. */
@@ -159,11 +142,6 @@ final class ResidentLedger {
       bytes += state.charged() ? 0 : object.charge();
     }
     return bytes;
-  }
-
-  boolean isCharged(StoredObject object) {
-    Resident resident = residents.get(object);
-    return resident != null && resident.state.charged();
   }
 
   void setPurpose(ObjectClaim claim, Purpose purpose) {

@@ -3,7 +3,6 @@ package dev.tidemark.core.keeper;
 import dev.tidemark.core.keeper.PinnedSnapshot.State;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
-import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -358,9 +357,7 @@ final class Snapshots<S> implements SliceOwner<S> {
       dispose(snapshot);
     } else {
       snapshot.state = State.FAILED;
-      // If pages' loans were in its way, their room is about to be free.
-      boolean freed = collection.keeper.loans.gaveWaySince(nowMs - REOPEN_MS);
-      snapshot.retryAtMs = nowMs + (freed ? Timing.TICK_MS : REOPEN_MS);
+      snapshot.retryAtMs = nowMs + REOPEN_MS;
       snapshot.trouble = trouble;
       keepPatched();
     }

@@ -101,7 +101,6 @@ public final class ViewKeeper<S> {
   final QueryRouter entry;
   final Parking<S> parking;
   final TailWork tailWork = new TailWork();
-  final Loans loans;
   private final Pages pages;
   private final Set<Lease.Id> awaitedLeases = new HashSet<>();
   private final ResidentLedger ledger;
@@ -144,17 +143,12 @@ public final class ViewKeeper<S> {
     this.self = self;
     this.entry = entry;
     this.io = io;
-    this.parking = new Parking<>(io, pinDiskBytes, this::unpinned);
+    this.parking = new Parking<>(io, pinDiskBytes);
     this.ledger = new ResidentLedger(self.budgetBytes(), io, parking, nowMs);
-    this.loans = new Loans(ledger);
-    this.pages = new Pages(ledger, parking, loans, io);
+    this.pages = new Pages(ledger, parking, io);
     this.conversation = new Conversation(incarnation);
     this.nowMs = nowMs;
     this.heat = new HeatMeter(self.cores(), nowMs);
-  }
-
-  private void unpinned(StoredObject object) {
-    loans.end(object);
   }
 
   /** Gives the addresses of a process that learns them only by binding, before its first event. */
@@ -400,7 +394,6 @@ public final class ViewKeeper<S> {
         toOpen.remove(collection);
       }
     }
-    loans.advance(nowMs);
   }
 
   /** The second half of {@link #advance}. */

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
-import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -93,115 +92,12 @@ class ParkingTest {
     node.loaded("a");
     page.goOn();
     assertThat(page.parts).containsExactly("ab.");
+    assertThat(node.decided()).isEqualTo("file a");
 
     lease(1);
-    assertThat(node.decided()).isEqualTo("unpark 1, delete a, free a");
+    assertThat(node.decided()).isEqualTo("unpark 1, delete a");
     assertThat(node.keeper.parkedBytes()).isZero();
     assertThat(new Page(1).parts).containsExactly("view_not_held");
-  }
-
-  /** Reads a page in one part, of which these objects must be loaded. */
-  private void read(long version, String... toLoad) {
-    var page = new Page(version);
-    assertThat(node.loads).containsOnlyKeys(toLoad);
-    node.loaded(toLoad);
-    page.goOn();
-    assertThat(page.parts).singleElement().asString().endsWith(".");
-    assertThat(node.decided()).doesNotContain("file");
-  }
-
-  @Test
-  void pagesShareWhatOneHasLoadedButDoNotKeepItForLonger() {
-    node.serve(version(1, "a", "b"));
-    lease(1, slice(1));
-    node.serve(version(2, "a", "b", "c"));
-    lease(2, slice(2));
-    node.serve(version(3));
-    node.freed("a", "b", "c");
-
-    read(1, "a", "b");
-    read(2, "c");
-    for (long ms = 1_000; ms < Loans.LASTS_MS; ms += 1_000) {
-      node.pass(1_000);
-      read(1);
-    }
-    assertThat(node.holding().supersededBytes()).isZero();
-    assertThat(node.keeper.memory().supersededBytes()).isEqualTo(3 * UNIT);
-
-    node.pass(1_000);
-    assertThat(node.decided()).isEqualTo("file a, file b, file c");
-    node.freed("a", "b", "c");
-    read(1, "a", "b");
-  }
-
-  @Test
-  void whatWasCurrentUnderAPageIsFreedWhenItIsReplaced() {
-    node.serve(version(1, "a", "b"));
-    lease(1, slice(1));
-    node.serve(version(2, "b"));
-    node.freed("a");
-    read(1, "a");
-    node.assign(version(3), null);
-    node.opened();
-    assertThat(node.decided()).contains("file b").doesNotContain("file a");
-  }
-
-  /** A node with room for five objects, two of which are loans. */
-  private void lend() {
-    node = new Script(5 * UNIT);
-    park("a", "b");
-    read(1, "a", "b");
-  }
-
-  @Test
-  void loansShrinkBeforeALoadNeedsTheirRoom() {
-    lend();
-    node.assign(version(2), version(3, "x"));
-    assertThat(node.decided()).isEqualTo("load x, file a");
-  }
-
-  @Test
-  void loansEndWhenALoadLacksRoom() {
-    node = new Script(object("A").charge() + UNIT);
-    park("a", "b");
-    read(1, "a", "b");
-    node.assign(version(2), version(3, "A"));
-    assertThat(node.decided()).isEqualTo("file a, file b");
-    node.freed("a", "b");
-    assertThat(node.decided()).isEqualTo("load A");
-  }
-
-  @Test
-  void anOpenThatLoansWereInTheWayOfIsTriedAgainAtOnceAndFindsNone() {
-    lend();
-    node.assign(version(2), version(3));
-    assertThat(node.keeper.tryCharge(4 * UNIT)).isFalse();
-    node.openFailed();
-    assertThat(node.decided()).isEqualTo("open 3, file a, file b");
-    node.freed("a", "b");
-
-    var page = new Page(1);
-    node.loaded("a", "b");
-    page.goOn();
-    node.freed("a", "b");
-    node.pass(Timing.TICK_MS);
-    assertThat(node.decided()).endsWith("open 3");
-    assertThat(node.keeper.tryCharge(4 * UNIT)).isTrue();
-  }
-
-  @Test
-  void loansEndForAPageOfAnotherVersion() {
-    node = new Script(object("A").charge() + UNIT);
-    park("a", "b");
-    node.serve(version(3, "A"));
-    lease(3, slice(3));
-    node.serve(version(4));
-    node.freed("A");
-    read(1, "a", "b");
-
-    new Page(3);
-    node.freed("a", "b");
-    assertThat(node.decided()).isEqualTo("file a, file b, load A");
   }
 
   @Test

@@ -1,11 +1,7 @@
 package dev.tidemark.node.load;
 
 import dev.tidemark.api.Json;
-import dev.tidemark.core.keeper.Load;
-import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.core.keeper.PinnedSnapshot;
-import dev.tidemark.core.protocol.SliceId;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.wire.NodeEvent;
 import dev.tidemark.wire.NodeEvent.Kind;
@@ -40,19 +36,10 @@ public final class EventLog implements AutoCloseable {
 
   public void log(Kind kind, PinnedSnapshot<?> slice) {
     if (out != null) {
-      String name = nameOf(slice.spec(), slice.id());
+      String name =
+          slice.spec().name() + "/" + slice.id().shards() + "@" + slice.id().viewVersion();
       write(kind, name, kind == Kind.OPEN ? slice.objects() : List.of());
     }
-  }
-
-  void log(Load load) {
-    ParkedSlice slice = out == null ? null : load.forPageOf();
-    write(
-        Kind.LOAD, slice == null ? null : nameOf(slice.spec(), slice.id()), List.of(load.object()));
-  }
-
-  private static String nameOf(CollectionSpec spec, SliceId slice) {
-    return spec.name() + "/" + slice.shards() + "@" + slice.viewVersion();
   }
 
   private void write(Kind kind, @Nullable String slice, List<StoredObject> objects) {

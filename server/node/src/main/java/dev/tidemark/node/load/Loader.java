@@ -138,7 +138,7 @@ public final class Loader implements AutoCloseable {
   /** Starts a load, and gives {@code ended} null or why it failed, perhaps before it returns. */
   public void load(Load load, Peers others, Consumer<@Nullable Throwable> ended) {
     StoredObject object = load.object();
-    events.log(load);
+    events.log(Kind.LOAD, object);
     running.put(load, new CompletableFuture<>());
     Peers peers = faults.strikes(DELIVERY_LOSS) || faults.strikes(PEER_LOSS) ? Peers.NONE : others;
     CompletableFuture<Resident> loaded =

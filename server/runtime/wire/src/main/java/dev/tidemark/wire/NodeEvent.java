@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One line of the event log that a query node writes for a fault test to check.
  *
  * @param timeMs by the machine's clock
- * @param slice for {@code OPEN} and {@code CLOSE}: the collection, shards and view version. A
- *     {@code LOAD} has one if it is only for a page of that slice.
+ * @param slice for {@code OPEN} and {@code CLOSE}: the collection, shards and view version
  * @param objects their {@link StoredObject#id ids}; none for {@code CLOSE}
  * @param bytes their charge
  */

@@ -8,8 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 
 /** Replays one node's event log: what it held and when, and whether it kept its own rules. */
 final class Holdings {
@@ -17,16 +16,11 @@ final class Holdings {
   private static final class Stay {
     final long loadMs;
     final long bytes;
-
-    /** The slice for whose page the node says that it loaded it. */
-    final @Nullable String forPageOf;
-
     long loadedMs = Long.MAX_VALUE;
     long freeMs = Long.MAX_VALUE;
     long goneMs = Long.MAX_VALUE;
 
-    Stay(long loadMs, long bytes, @Nullable String forPageOf) {
-      this.forPageOf = forPageOf;
+    Stay(long loadMs, long bytes) {
       this.loadMs = loadMs;
       this.bytes = bytes;
     }
@@ -38,10 +32,6 @@ final class Holdings {
   private final Map<String, List<Stay>> stays = new HashMap<>();
   private final Map<String, Stay> resident = new HashMap<>();
   private final Map<String, Deque<List<String>>> openSlices = new HashMap<>();
-
-  /** The objects of every slice that was ever opened. */
-  private final Map<String, List<List<String>>> opened = new HashMap<>();
-
   private long bytes;
 
   Holdings(String node, long budget, List<NodeEvent> log, Findings findings) {
@@ -70,7 +60,7 @@ final class Holdings {
 
   private void load(NodeEvent event) {
     String object = event.objects().getFirst();
-    var stay = new Stay(event.timeMs(), event.bytes(), event.slice());
+    var stay = new Stay(event.timeMs(), event.bytes());
     stays.computeIfAbsent(object, _ -> new ArrayList<>()).add(stay);
     if (resident.put(object, stay) != null) {
       breach(Rule.BUDGET, event, "loaded " + object + " while it still held it");
@@ -83,7 +73,6 @@ final class Holdings {
   }
 
   private void open(NodeEvent event) {
-    opened.computeIfAbsent(event.slice(), _ -> new ArrayList<>(1)).add(event.objects());
     openSlices.computeIfAbsent(event.slice(), _ -> new ArrayDeque<>()).add(event.objects());
     for (String object : event.objects()) {
       Stay stay = resident.get(object);
@@ -139,20 +128,13 @@ final class Holdings {
 
   /**
    * Whether the object's stay at {@code atMs} was a loan: it had been freed before, was loaded
-   * again at a time and for a slice that pass {@code wanted}, and was freed in the end. A slice
-   * that the load names must have had the object.
+   * again at a time that passes {@code wanted}, and was freed in the end.
    */
-  boolean wasLent(String object, long atMs, BiPredicate<Long, @Nullable String> wanted) {
+  boolean wasLent(String object, long atMs, LongPredicate wanted) {
     return stays.getOrDefault(object, List.of()).stream()
         .skip(1)
         .filter(stay -> stay.loadMs < atMs && atMs < stay.goneMs)
-        .filter(stay -> stay.forPageOf == null || had(stay.forPageOf, object))
-        .anyMatch(
-            stay -> stay.goneMs != Long.MAX_VALUE && wanted.test(stay.loadMs, stay.forPageOf));
-  }
-
-  private boolean had(String slice, String object) {
-    return opened.getOrDefault(slice, List.of()).stream().anyMatch(all -> all.contains(object));
+        .anyMatch(stay -> stay.goneMs != Long.MAX_VALUE && wanted.test(stay.loadMs));
   }
 
   /** What took room at every moment between the two, with its charge. */

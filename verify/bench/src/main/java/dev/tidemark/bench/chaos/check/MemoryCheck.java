@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Holds what answers and status said against what the nodes loaded and freed. */
 final class MemoryCheck {
@@ -147,38 +146,24 @@ final class MemoryCheck {
   private boolean wasLentToAPage(String node, String object, Status status) {
     Holdings holdings = nodes.get(node);
     Exchange now = status.exchange();
-    List<Search> pages =
+    List<Exchange> pages =
         pinnedPages.stream()
             .filter(page -> page.collection().equals(status.collection()))
             .filter(page -> page.ask().pinnedAt() < status.version())
-            .filter(page -> page.exchange().sentUs() <= now.doneUs())
+            .map(Search::exchange)
+            .filter(page -> page.sentUs() <= now.doneUs())
             .toList();
     return holdings != null
-        && pages.stream().anyMatch(page -> isAtMostAMinuteBefore(page, now.sentUs()))
+        && pages.stream().anyMatch(page -> now.sentUs() <= page.doneUs() + DeadlineCheck.FREE_US)
         && holdings.wasLent(
             object,
             now.sentUs() / 1_000,
-            (loadMs, slice) -> pages.stream().anyMatch(page -> explains(page, loadMs, slice)));
-  }
-
-  /**
-   * A copy that has lost a hedge may load after the client has its page, so a load names the slice
-   * that it is for. One that names none, as in release 0.6.0, must begin during the page.
-   */
-  private boolean explains(Search page, long loadMs, @Nullable String slice) {
-    if (loadMs < page.exchange().sentUs() / 1_000 - skewMs) {
-      return false;
-    }
-    if (slice == null) {
-      return loadMs <= page.exchange().doneUs() / 1_000 + skewMs;
-    }
-    return slice.substring(0, slice.lastIndexOf('/')).equals(page.collection())
-        && Long.parseLong(slice.substring(slice.lastIndexOf('@') + 1)) <= page.ask().pinnedAt()
-        && isAtMostAMinuteBefore(page, (loadMs - skewMs) * 1_000);
-  }
-
-  private static boolean isAtMostAMinuteBefore(Search page, long timeUs) {
-    return timeUs <= page.exchange().doneUs() + DeadlineCheck.FREE_US;
+            loadMs ->
+                pages.stream()
+                    .anyMatch(
+                        page ->
+                            page.sentUs() / 1_000 - skewMs <= loadMs
+                                && loadMs <= page.doneUs() / 1_000 + skewMs));
   }
 
   private Map<String, Long> heldThroughout(String node, Exchange exchange, long earlierMs) {

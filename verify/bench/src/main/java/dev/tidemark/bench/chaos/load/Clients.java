@@ -369,18 +369,5 @@ public final class Clients implements AutoCloseable {
     threads.close();
     reader.close();
     stewardsClient.close();
-    awaitLastFrees();
-  }
-
-  /** What the last pinned pages have loaded stays a while, and the judge must see it freed. */
-  private void awaitLastFrees() {
-    long deadline = Clock.after(Duration.ofMinutes(1));
-    for (int calmPolls = 0; calmPolls < 5 && !Clock.isPast(deadline); Clock.sleep(POLL)) {
-      boolean holding =
-          watcher.nodes().stream()
-              .flatMap(sample -> sample.nodes().stream())
-              .anyMatch(node -> node.up() && node.supersededBytes() > 0);
-      calmPolls = holding ? 0 : calmPolls + 1;
-    }
   }
 }

@@ -40,8 +40,6 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each way of breaking a promise is caught, and is put down to the right rule alone. */
 class JudgeTest {
@@ -305,30 +303,6 @@ class JudgeTest {
     assertThat(story.broken()).doesNotContain(Rule.HONEST_STATUS);
     story.events.add(Story.status(105, 6, 20, Set.of("b")));
     assertThat(story.broken()).as("a minute after the page").contains(Rule.HONEST_STATUS);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "/0@5, a, 35, true",
-    ", a, 35, false", // It names no slice.
-    "/0@6, a, 35, false", // The pin is older than the slice.
-    "s/0@5, a, 35, false", // The slice is another collection's.
-    "/0@5, b, 35, false", // The slice never had the object.
-    "/0@5, a, 41, false", // It began before the page.
-  })
-  void aLoadAfterItsPageWasAnsweredMustNameThePinnedSlice(
-      String named, String had, long pageSecond, boolean isLoan) {
-    var story = new Story();
-    String slice = named == null ? null : SHOP + named;
-    story.log(12, Kind.OPEN, slice, had);
-    story.log(13, Kind.CLOSE, slice, had);
-    story.log(40, Kind.LOAD, slice, "a");
-    story.log(50, Kind.FREED, "a");
-    story.events.add(Story.status(45, 6, 20, Set.of("b")));
-    var pinned = new Ask(null, 0, ALL.maxPrice(), List.of(), false, true, 10, null, 5);
-    story.events.add(new Search(SHOP, Caller.PLAIN, pinned, 0, 0, ok(pageSecond), first()));
-
-    assertThat(story.broken()).isSubsetOf(Rule.HONEST_STATUS).hasSize(isLoan ? 0 : 1);
   }
 
   @Test

@@ -136,11 +136,7 @@ final class Story {
   }
 
   void log(long second, Kind kind, String object) {
-    log(second, kind, kind == Kind.LOAD ? null : "slice of " + object, object);
-  }
-
-  void log(long second, Kind kind, String slice, String object) {
-    log.add(new NodeEvent(second * 1_000, kind, slice, List.of(object), 40));
+    log.add(new NodeEvent(second * 1_000, kind, "slice of " + object, List.of(object), 40));
     log.sort(Comparator.comparingLong(NodeEvent::timeMs));
   }
 
