@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.disk;
 
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -26,8 +25,8 @@ import java.util.zip.GZIPInputStream;
  * are also gzipped, and so checksummed.
  */
 public final class Format {
-  private static final int VERSION = Catalog.FORMAT;
   private static final int VERSION_OF_FIRST_LEVEL = 5;
+  private static final int VERSION = versionAt(FeatureLevels.SUPPORTED.highest());
   private static final int BUFFER_BYTES = 64 << 10;
 
   /**
@@ -183,8 +182,14 @@ public final class Format {
   private static <T> T read(InputStream in, Class<T> type) throws IOException {
     int version = in.read();
     if (version < 1 || version > VERSION) {
+      String found = "found format " + version + ", and this release reads formats 1 to " + VERSION;
+      int level = version - VERSION_OF_FIRST_LEVEL + FeatureLevels.FIRST;
       throw new IOException(
-          "found format " + version + ", and this release reads formats 1 to " + VERSION);
+          version < 1
+              ? found
+              : found
+                  + ". Unless the file is damaged, its cluster was finalized at feature level "
+                  + level);
     }
     try {
       return version <= CborFormats.LAST
