@@ -7,15 +7,18 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.analysis.Analysis;
+import dev.tidemark.engine.analysis.Dictionary;
 import dev.tidemark.engine.analysis.Highlights;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a hit's row, with the fields that were selected and the highlights that were asked for. */
@@ -30,8 +33,15 @@ final class HitWriter {
   private final RowPrinter printer;
   private final @Nullable BitSet highlighted;
 
-  /** By analyzer, whether each of the first terms that were seen matches. */
-  private final Map<String, Map<String, Boolean>> matching = new HashMap<>();
+  /**
+   * What the search looks for under one analyzer.
+   *
+   * @param cuts each has the two halves of a word
+   * @param known whether each of the first terms that were seen is among {@code words}
+   */
+  private record Marks(List<Variants> words, List<Wanted> cuts, Map<String, Boolean> known) {}
+
+  private final Map<String, Marks> byAnalyzer = new HashMap<>();
 
   HitWriter(SearchContext context) {
     this.context = context;
@@ -73,20 +83,33 @@ final class HitWriter {
   private String mark(String text, String analyzer) {
     context.checkDeadline();
     Analysis analysis = Analysis.named(analyzer);
-    Map<String, Boolean> known = matching.computeIfAbsent(analyzer, _ -> new HashMap<>());
-    List<Variants> halves = halvesIn(text, analyzer);
+    Marks marks = byAnalyzer.computeIfAbsent(analyzer, this::marksOf);
+    List<Variants> halves = halvesIn(text, analysis, marks.cuts);
     return Highlights.asHtml(
         text,
         analysis,
         term ->
-            isMatch(term, analyzer, known)
-                || halves.stream().anyMatch(half -> includes(half, term, analysis)));
+            isMatch(term, analysis, marks)
+                || (!halves.isEmpty() && anyIncludes(halves, formsOf(term, analysis))));
   }
 
-  private boolean isMatch(String term, String analyzer, Map<String, Boolean> known) {
+  private Marks marksOf(String analyzer) {
+    var marks = new Marks(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
+    for (Wanted wanted : context.words().wanted(analyzer)) {
+      if (wanted.closeness() == Closeness.HALVES) {
+        marks.cuts.add(wanted);
+      } else if (wanted.sought().words() != 0) {
+        marks.words.addAll(wanted.terms());
+      }
+    }
+    return marks;
+  }
+
+  private boolean isMatch(String term, Analysis analysis, Marks marks) {
+    Map<String, Boolean> known = marks.known;
     Boolean isMatch = known.get(term);
     if (isMatch == null) {
-      isMatch = matches(term, analyzer) || matches(Analysis.named(analyzer).stem(term), analyzer);
+      isMatch = anyIncludes(marks.words, formsOf(term, analysis));
       if (known.size() < MOST_REMEMBERED) {
         context.heap.take(TERM_BYTES + 2L * term.length());
         known.put(term, isMatch);
@@ -96,39 +119,38 @@ final class HitWriter {
   }
 
   /** A word is cut at every place, so one half alone means nothing: light is not in lightning. */
-  private List<Variants> halvesIn(String text, String analyzer) {
-    List<Wanted> cuts =
-        context.words().wanted(analyzer).stream()
-            .filter(wanted -> wanted.closeness() == Closeness.HALVES)
-            .toList();
+  private List<Variants> halvesIn(String text, Analysis analysis, List<Wanted> cuts) {
     if (cuts.isEmpty()) {
       return List.of();
     }
-    Analysis analysis = Analysis.named(analyzer);
-    List<String> terms =
-        analysis.tokens(text).stream().map(Analysis.Token::term).distinct().toList();
+    Dictionary terms = sorted(analysis.tokens(text).stream().map(Analysis.Token::term), analysis);
     var found = new ArrayList<Variants>();
     for (Wanted cut : cuts) {
       context.checkDeadline();
-      if (cut.terms().stream()
-          .allMatch(half -> terms.stream().anyMatch(term -> includes(half, term, analysis)))) {
+      if (cut.terms().stream().allMatch(half -> half.includesAny(terms))) {
         found.addAll(cut.terms());
       }
     }
     return found;
   }
 
-  private static boolean includes(Variants variants, String term, Analysis analysis) {
-    return variants.includes(term.getBytes(UTF_8))
-        || (analysis.stems() && variants.includes(analysis.stem(term).getBytes(UTF_8)));
+  private static Dictionary formsOf(String term, Analysis analysis) {
+    return sorted(Stream.of(term), analysis);
   }
 
-  private boolean matches(String term, String analyzer) {
-    byte[] bytes = term.getBytes(UTF_8);
-    return context.words().wanted(analyzer).stream()
-        .filter(wanted -> wanted.sought().words() != 0 && wanted.closeness() != Closeness.HALVES)
-        .flatMap(wanted -> wanted.terms().stream())
-        .anyMatch(variants -> variants.includes(bytes));
+  /** Some terms and their stems. */
+  private static Dictionary sorted(Stream<String> terms, Analysis analysis) {
+    return Dictionary.of(
+        terms
+            .flatMap(term -> Stream.of(term, analysis.stem(term)))
+            .distinct()
+            .map(term -> term.getBytes(UTF_8))
+            .sorted(Arrays::compareUnsigned)
+            .toList());
+  }
+
+  private static boolean anyIncludes(List<Variants> all, Dictionary terms) {
+    return all.stream().anyMatch(variants -> variants.includesAny(terms));
   }
 
   private @Nullable BitSet places(@Nullable List<String> names) {

@@ -275,13 +275,18 @@ final class Variants {
     }
   }
 
-  boolean includes(byte[] term) {
+  boolean includesAny(Dictionary terms) {
+    for (Listed each : listed) {
+      int at = terms.ceiling(each.term);
+      if (at < terms.size() && terms.compare(at, each.term) == 0) {
+        return true;
+      }
+    }
     var found = new ArrayList<Integer>(0);
-    Dictionary alone = Dictionary.of(List.of(term));
-    scanCompletions(alone, found::add);
-    scanForms(alone, found::add);
-    scanTypos(alone, (_, t) -> found.add(t));
-    return !found.isEmpty() || isListed(term);
+    scanCompletions(terms, found::add);
+    scanForms(terms, found::add);
+    scanTypos(terms, (_, t) -> found.add(t));
+    return !found.isEmpty();
   }
 
   /** Gives the numbers of the terms that the word is the start of, or a misspelling of. */
