@@ -161,6 +161,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The keys of a shop's page](keys-of-a-shops-page.md): a scope as dead rows, promoted rows as a level, and groups as pairs.
 - [Broad filters and facets without a visit to each row](broad-filters-and-facets.md): masks, walks in order, and ordinals that segments share.
 - [Sketches from 128 dimensions, and vectors in 8 bits](smaller-vectors.md): what each saves, and how recall is kept in tight clusters.
+- [The write buffer](the-write-buffer.md): a tail that is searched in place, why it is still too slow to use, and what is left.
 - [A query matches by tiers](tiers.md): no other row changes whether a row matches.
 
 ## The query node
@@ -181,6 +182,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Collectors, pauses and who goes first](collectors.md): G1 on nodes, ZGC, the cause of full collections, and control threads.
 - [A new cluster's slow seconds](cold-start.md): what the JVM compiles again.
 - [Searching copies in memory](copies-in-memory.md): why no search reads a file, and what a load costs.
+- [Loans to pinned pages](loans-to-pages.md): keeping what a page loads, which was built, measured and removed until chaos has passed with it.
 
 ## Networks, clients and tools
 

@@ -96,3 +96,7 @@ An answer is joined from several nodes' parts, and 0.6.0 cannot be asked for the
 We also rolled a real 0.6.0 cluster whose collection lay on three nodes, one node at a time, one back again, and then the rest. At each stage 100 searches with their second pages gave 0.6.0's very answers through every entry. After finalizing, 66 differed, alike through all three.
 
 So the rounds that count rows are out of the live rule, but not yet out of the code. With level 2 go `CountedLoosening`, two rounds, the counts of `Census`, `RankedSearch` and `Candidates`, the second walk for neighbours, and every test of `byTiers`.
+
+## Highlights
+
+`SearchLimitsTest` timed out once, on a busy machine, at its query of 64 words with highlights for 1,000 hits. On one idle node that search took 1.5 s, against 1.0 s in 0.6.0, and 0.2 s without highlights. For each term of each hit, the writer gathered the query's variants again, and asked each twice, for the term and for its stem. It now gathers them once for each analyzer, and asks once. That alone took the search to 0.53 s. These are single runs. The test is unchanged.
