@@ -43,4 +43,4 @@ It is one job, and its time was not profiled. At that rate, `tidemark publish` n
 ## Limits
 
 - Below feature level 3 only deleted rows' revisions are laid on, as before, since release 0.6.0 may lead and has no `discard_revisions`. Raising the level [takes those off again](bugs/ROW-46.md).
-- A patch that comes *after* the draft began, for a row that the draft lacks, does nothing there. So that row keeps the revision of the draft's start, and not the patch's ([ROW-45](bugs/ROW-45.md)).
+- A later patch of a row that the draft lacks [leaves its revision](bugs/ROW-45.md) only if it is carried over at feature level 3.

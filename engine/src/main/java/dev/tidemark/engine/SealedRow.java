@@ -46,6 +46,12 @@ public record SealedRow(
                             || step.bound().compareTo(WriteStep.Bound.SHORTEST) >= 0));
   }
 
+  /** Whether 0.6.0 would take it for something else. */
+  public boolean isNewInFormat8() {
+    return steps.length > 0
+        && WriteStep.unpack(steps, seal).stream().anyMatch(WriteStep::leavesRevision);
+  }
+
   /** As {@link RowFields#json}, and empty for a delete. */
   public byte[] json() {
     return fields == null ? NOTHING : fields.json();

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A draft that began empty ends with no lower revision of any id than its collection had. */
@@ -108,6 +109,9 @@ class CarriedRevisionsTest extends ChangesSinceForkTest {
       follow(later.json());
       if (collection.write(later)) {
         own.write(later);
+        if (later.patch) {
+          own.revisions.merge(later.id, later.revision, Math::max);
+        }
         if (later.value == null && collection.revisions.getOrDefault(later.id, 0) > 0) {
           own.write(
               new Line(later.id, null, false, collection.revisions.getOrDefault(later.id, 0)));
@@ -162,6 +166,66 @@ class CarriedRevisionsTest extends ChangesSinceForkTest {
     shelf.pieces.addAll(draft);
     var kept = SearchRequest.builder().text("oak").build();
     assertThat(shelf.search(shelf.slice(), kept).total()).isEqualTo(count);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false,false,'''rev'':2'",
+    "false,true,'''rev'':2'",
+    "true,false,'''rev'':2'",
+    "true,true,'''title'':''oak'''",
+    "false,false,'''title'':''oak'''"
+  })
+  void aPatchOfARowThatTheDraftLacksLeavesItsRevision(boolean copy, boolean byReplay, String value)
+      throws IOException {
+    write("{'id':'a','rev':1,'_revision':5}", "{'id':'b','rev':-1}");
+    beginDraft(copy);
+    if (copy) {
+      writeToDraft("{'id':'a','_delete':true}");
+    }
+    follow("{'id':'a','_patch':true,'_revision':10," + value + "}");
+    deleteWhere("rev", -1, "b");
+    if (byReplay) {
+      replay();
+    } else {
+      carry();
+    }
+    for (int round = 0; round < 2; round++) {
+      writeToDraft("{'id':'a','rev':3,'_revision':10}");
+      assertThat(inDraft()).isEmpty();
+      compactDraft();
+    }
+    writeToDraft("{'id':'a','rev':4,'_revision':11}");
+    assertThat(inDraft()).containsExactly("a {'rev':4}");
+  }
+
+  @Test
+  void aCompactionOfThatPatchAloneKeepsItsRevision() throws IOException {
+    carryAPatchWithoutItsRow();
+    assertThat(draft).extracting(Piece::content).isNotEmpty().allMatch(Content::isOfPatches);
+    compactDraft();
+    inEpoch(10 + DAY_EPOCHS);
+    writeToDraft("{'id':'a','rev':3,'_revision':7}");
+    assertThat(inDraft()).isEmpty();
+    inEpoch(11 + DAY_EPOCHS);
+    writeToDraft("{'id':'a','rev':4,'_revision':7}");
+    assertThat(inDraft()).containsExactly("a {'rev':4}");
+  }
+
+  @Test
+  void belowLevel3ThatPatchMeansWhatItDoesToTheLastRelease() throws IOException {
+    shelf.rules = shelf.rules.withUnlimitedRows(false);
+    carryAPatchWithoutItsRow();
+    writeToDraft("{'id':'a','rev':3,'_revision':7}");
+    assertThat(inDraft()).containsExactly("a {'rev':3}");
+  }
+
+  private void carryAPatchWithoutItsRow() throws IOException {
+    shelf.rules = shelf.rules.inEpoch(10);
+    write("{'id':'a','rev':1}");
+    beginDraft(false);
+    follow("{'id':'a','_patch':true,'rev':2,'_revision':10}");
+    carry();
   }
 
   @Test

@@ -28,6 +28,7 @@ final class EarlierSteps {
                         step.deletes(),
                         step.bound() == WriteStep.Bound.NONE ? WriteStep.Bound.NONE : ofPatches,
                         false,
+                        false,
                         step.line()))
             .toList();
     byte[] packed = WriteStep.pack(row.shard(), row.id(), steps).steps();

@@ -41,6 +41,9 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
   /** Format 6 with {@link ListedMarks}. Only a rewritten segment that gains by them has it. */
   static final int FORMAT_7 = 7;
 
+  /** Format 6 with patches that leave their revision without a row. Only a draft is given those. */
+  static final int FORMAT_8 = 8;
+
   /** The parts that follow those of the fields. Format 2 has only its JSON there. */
   static final int SHAPES = 0;
 
@@ -61,8 +64,8 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
     try {
       int format = in.getInt();
       require(
-          format >= FORMAT_2 && format <= FORMAT_7,
-          "a rows object has format %d, and this release reads 2 to 7",
+          format >= FORMAT_2 && format <= FORMAT_8,
+          "a rows object has format %d, and this release reads 2 to 8",
           format);
       return new RowsHeader(format, in.getInt(), in.getLong(), readInts(in), readInts(in));
     } catch (IndexOutOfBoundsException | BufferUnderflowException e) {

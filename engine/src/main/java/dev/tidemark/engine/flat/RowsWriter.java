@@ -103,7 +103,10 @@ final class RowsWriter {
     var writer = new RowsWriter(spec, rows, true);
     boolean needsRoom = writer.roomy && !rows.stream().allMatch(SealedRow::isDelete);
     boolean listed =
-        mayListMarks && !needsRoom && (ListedMarks.suit(rows) || writer.wouldGrowByNumbers());
+        mayListMarks
+            && !needsRoom
+            && (ListedMarks.suit(rows) || writer.wouldGrowByNumbers())
+            && rows.stream().noneMatch(SealedRow::isNewInFormat8);
     return writer.writeParts(StoredMarks.repeatedIn(rows), listed, scratch);
   }
 
@@ -131,6 +134,9 @@ final class RowsWriter {
     parts.add(out -> IdFilter.write(out, rows, starts));
     if (listed) {
       return finish(scratch, RowsHeader.FORMAT_7);
+    }
+    if (rows.stream().anyMatch(SealedRow::isNewInFormat8)) {
+      return finish(scratch, RowsHeader.FORMAT_8);
     }
     if (quantizes(spec)) {
       return finish(scratch, RowsHeader.FORMAT_6);

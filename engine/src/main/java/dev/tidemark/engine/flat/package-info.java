@@ -48,7 +48,9 @@
  *       must know was deleted and written again says format 5, and has each condition as it was
  *       written. In formats 3 and 4, which share none and one, its fractions are rounded for a
  *       {@code long}, and a day without a time is midnight. Their patches measure a row as it is
- *       printed, not by its shortest JSON.
+ *       printed, not by its shortest JSON. An object says format 8, and is otherwise as in format
+ *       6, if it has a patch that was carried to a draft and leaves its revision even without a
+ *       row.
  *   <li>id filter: A Bloom filter of a fifth of the row count, rounded down, plus one {@code i64}s.
  *       {@code IdFilter} gives the bits.
  * </ul>

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       leaves the last one as it is, and so does a delete.
  *   <li>A patch is ignored if there is no row, and so is a write whose condition the row fails. An
  *       earlier release's patch keeps its {@link WriteStep.Bound limit} on the row's length.
+ *   <li>A patch that was carried to a draft {@linkplain WriteStep#leavesRevision leaves its
+ *       revision} even if there is no row, as a delete would.
  *   <li>An upsert is a patch if there is a row, and otherwise a whole row with no condition.
  *   <li>A deleted row's revision is kept for a while, as {@link LastRevision} says.
  * </ul>
@@ -198,6 +200,9 @@ public final class RowHistory {
     Edit edit = line.edit();
     if (edit.upsert() && !exists()) {
       open = OpenRow.ofLine(line.values());
+      return true;
+    }
+    if (step.leavesRevision() && !exists()) {
       return true;
     }
     if (edit.readsRow()) {

@@ -19,13 +19,21 @@ import org.apache.lucene.util.BitUtil;
  *
  * @param asWritten whether it has a condition, and that is as its caller wrote it. Earlier releases
  *     rounded its fractions for a whole field, and a bare day that they saved means midnight.
+ * @param leavesRevision whether it is a patch that leaves its revision even where there is no row
  * @param line as {@link Row#line}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record WriteStep(
-    long seal, RowMark mark, boolean deletes, Bound bound, boolean asWritten, byte[] line) {
+    long seal,
+    RowMark mark,
+    boolean deletes,
+    Bound bound,
+    boolean asWritten,
+    boolean leavesRevision,
+    byte[] line) {
   private static final int DELETES = 1;
   private static final int AS_WRITTEN = 4;
+  private static final int LEAVES_REVISION = 32;
 
   /**
    * What a packed step has before its line: three longs and an int of varying length, and two
@@ -82,6 +90,7 @@ public record WriteStep(
         row.delete(),
         row.edit().patch() ? Bound.UNLIMITED : Bound.NONE,
         !row.edit().condition().isEmpty(),
+        false,
         line);
   }
 
@@ -89,12 +98,12 @@ public record WriteStep(
   public WriteStep limitedUnless(boolean unlimited) {
     return unlimited || bound != Bound.UNLIMITED
         ? this
-        : new WriteStep(seal, mark, deletes, Bound.SHORTEST, asWritten, line);
+        : new WriteStep(seal, mark, deletes, Bound.SHORTEST, asWritten, leavesRevision, line);
   }
 
   /** The same write under another number, or in other words. */
   public WriteStep as(long newSeal, byte[] newLine) {
-    return new WriteStep(newSeal, mark, deletes, bound, asWritten, newLine);
+    return new WriteStep(newSeal, mark, deletes, bound, asWritten, leavesRevision, newLine);
   }
 
   /**
@@ -109,7 +118,15 @@ public record WriteStep(
         parsed.edit().condition().isEmpty()
             ? line
             : parsed.with(parsed.edit().withoutCondition()).line();
-    return new WriteStep(newSeal, mark, deletes, Bound.NONE, false, text);
+    return new WriteStep(newSeal, mark, deletes, Bound.NONE, false, leavesRevision, text);
+  }
+
+  /**
+   * The same patch for a draft, which may lack the row that took it. Release 0.6.0 would misread
+   * it, so there is none below feature level 3.
+   */
+  public WriteStep leavingRevision() {
+    return new WriteStep(seal, mark, deletes, bound, asWritten, true, line);
   }
 
   /** The row that holds {@code steps}, which are in order. */
@@ -126,7 +143,10 @@ public record WriteStep(
         out.writeVLong(step.seal);
         out.writeVInt(step.mark.kind().code());
         out.writeVInt(
-            (step.deletes ? DELETES : 0) | step.bound.flag | (step.asWritten ? AS_WRITTEN : 0));
+            (step.deletes ? DELETES : 0)
+                | step.bound.flag
+                | (step.asWritten ? AS_WRITTEN : 0)
+                | (step.leavesRevision ? LEAVES_REVISION : 0));
         out.writeZLong(step.mark.revision());
         out.writeVLong(step.mark.epoch());
         out.writeVInt(step.line.length);
@@ -188,6 +208,7 @@ public record WriteStep(
         (flag & DELETES) != 0,
         Bound.in(flag),
         (flag & AS_WRITTEN) != 0,
+        (flag & LEAVES_REVISION) != 0,
         line);
   }
 

@@ -137,6 +137,7 @@ public final class PatchPruning {
     Row line = patch.line();
     Set<String> added = addedBy(line);
     if (history.add(patch.step())) {
+      possible &= history.exists(); // It left only its revision, which must be dated to expire.
       line.values().keySet().forEach(field -> traces.put(new Trace.Value(field), patch));
       added.forEach(field -> traces.put(new Trace.Position(field), patch));
       line.edit().removed().forEach(field -> traces.put(new Trace.Removal(field), patch));

@@ -1,6 +1,7 @@
 package dev.tidemark.engine.replay;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.Engine;
@@ -234,8 +235,17 @@ public final class CarriedRows {
     return new Effects(parser, began).of(walk.entries(), after, draftRules.age(), id);
   }
 
+  /**
+   * A write that took effect, as the draft gets it. A patch's revision counts there even without
+   * the row, or an older line would bring that back ({@code CarriedRevisionsTest}).
+   */
   private WriteStep unconditional(WriteStep step) {
-    return step.judged(number, parser.storedLine(step.line()));
+    Row line = parser.storedLine(step.line());
+    WriteStep judged = step.judged(number, line);
+    boolean atLevel3 = draftRules.unlimitedRows();
+    return atLevel3 && line.edit().needsRow() && step.mark().kind() == RowMark.Kind.REVISED
+        ? judged.leavingRevision()
+        : judged;
   }
 
   private RowFields fieldsOf(Entry entry) {

@@ -11,7 +11,6 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -155,7 +154,6 @@ class RebuiltRevisionsTest {
   }
 
   @Test
-  @KnownBug(id = "ROW-45", fails = "the rows after a late line")
   void aRowThatTheDraftLacksKeepsTheRevisionOfALaterPatch() {
     client.write(NAME, puts(5, 1, "lacked"));
     admin.createDraft(NAME, "next", DraftRequest.EMPTY);

@@ -56,10 +56,11 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
 
   /**
    * What a draft is given for this write, which took effect with that outcome. A delete takes its
-   * row's revision along.
+   * row's revision along. A patch leaves its own even without a row, which the model says with a
+   * delete that is ignored if the patch applied.
    */
   List<Row> carried(Row outcome) {
-    return delete() && revision < outcome.revision
+    return (delete() && revision < outcome.revision) || (kind == Kind.PATCH && revision > 0)
         ? List.of(this, written(id, count, Kind.DELETE, ~write, outcome.revision))
         : List.of(this);
   }

@@ -105,7 +105,8 @@ public record Table(
 
   /**
    * Those of the lines that would not be ignored, without their conditions. A delete is followed by
-   * one that names the revision that it leaves.
+   * one that names the revision that it leaves. So is a patch with a revision: that delete counts
+   * only where the row is missing.
    */
   List<Line> outcomeOf(List<Line> lines) {
     var outcome = new ArrayList<Line>();
@@ -117,7 +118,8 @@ public record Table(
         // Whatever revision a draft has from this table did not stop it here.
         outcome.add(line.withoutCondition().forgetting(true));
         Revision left = table.revisionOf(line.id());
-        if (line.kind() == Line.Kind.DELETE && line.revision() < left.value()) {
+        boolean revisedPatch = line.kind() == Line.Kind.PATCH && line.revision() != 0;
+        if (revisedPatch || (line.kind() == Line.Kind.DELETE && line.revision() < left.value())) {
           outcome.add(
               new Line(
                   line.write(),
@@ -126,7 +128,7 @@ public record Table(
                   Map.of(),
                   left.value(),
                   null,
-                  left.keptThrough(),
+                  revisedPatch ? line.night() : left.keptThrough(),
                   false));
         }
       }
