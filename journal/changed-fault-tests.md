@@ -1081,3 +1081,11 @@ Each trial ran on real processes, once or twice, on a busy machine. In the first
 | Restarts under drafts, a rollback and `import --replace` | A majority's ended the import with nothing replaced. A rolling one did not. |
 
 Reading found three faults, which are fixed: [CELL-29](bugs/CELL-29.md), [STORE-37](bugs/STORE-37.md) and [LOG-37](bugs/LOG-37.md).
+
+## After the first whole run on the way to 0.7.0
+
+| change | verdict |
+| --- | --- |
+| The simulator's `LoadCheck` leaves out other collections' copies for heat | A model that did not write it read it. It is looser in that point, where it was wrong: those copies are optional claims, and give way. Seed 3099 failed alike on 0.6.0. A collection's own copies and the nodes' real budgets still count. |
+| `ArchiveFaultsTest` applies its log as a replica does, at two levels. `DefinitionTest` and `PartsOfObjectsTest` seal their long patches by 0.6.0's rule. | Their author says that every assertion is kept. Nobody else has checked them. |
+| `LongRowsTest` has [its own nodes, and waits](flaky-under-load.md#a-new-test-of-long-rows-needed-room-and-speed) | It injects no fault. Nobody else has checked it. |
