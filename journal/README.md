@@ -236,7 +236,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The figures of 0.3.0](figures-0.3.0.md) †: every table of that release.
 - [The figures of 0.2.0](figures-of-0.2.0.md) †: every table of that release.
 - [Measuring small writes with `prices`](measuring-prices.md): a generator on event loops, a judge of racing patches, and what 0.5.0 holds.
-- [What closing the losses cost](cost-of-closing-the-losses.md): a build of 0.7.0 did not finish `prices` in three runs, and the cause is not known.
+- [What closing the losses cost](cost-of-closing-the-losses.md): the main job beside 0.6.0, and a summary that filled the nodes.
 
 The figures of 0.4.0, 0.5.0 and early builds of 0.6.0 are [kept together](figures-before-0.6.0.md). So is [what the fixes after 367849ef cost](cost-of-the-fixes.md).
 - [Where the time goes at full size](where-the-time-goes.md): each stage of a write beside its limit, and what the machines did meanwhile.

@@ -1,6 +1,6 @@
 # What closing the losses cost
 
-Did 0.7.0's lease from the store, its copies in memory and its [tiers](tiers.md) slow small writes? **We got no figure, because 803042f1 did not finish `prices` in any of three runs.** Release 0.6.0 (436dc191) finished all three.
+Did 0.7.0's lease from the store, its copies in memory and its [tiers](tiers.md) slow small writes? **The first attempt gave no figure, because 803042f1 could not load `prices`.** Release 0.6.0 (436dc191) finished all three runs.
 
 ## Method
 
@@ -27,6 +27,10 @@ The spread of 0.6.0 follows the host, which took 0%, 24% and 4% of the CPU in th
 
 The host does not explain the killed runs, since run 6 had the quietest host of all. Each used a quarter of 0.6.0's CPU in twice the time, so it mostly waited, and cannot have carried the whole load.
 
-No stage or role can be blamed yet. The output went to a file that was to be summed up at the end, so it was lost with each run. Our guess is that the run stalls before the load starts, where `Preparation` waits up to ten minutes for the collections to settle. The fault may be the cluster's or the benchmark's. Later commits were not run.
+The output went to a file that was to be summed up at the end, so it was lost with each run. We guessed that collections did not settle after loading, which was wrong.
 
-The next step is to run the command with its output in view and no time limit. If the guess is right, it ends by naming a collection that has not settled, and what that waits for.
+## The cause
+
+Run by hand, the load stopped at 95% of the rows, with every node full and writes refused with `no_room`. The fix of [FIND-21](bugs/FIND-21.md) had given each field its own 4,096 places in a collection's summary. The workload has a keyword of 220 bytes that differs in every row, and all its values were listed. So the summary of one collection of 3.2 MB took 668 KB. No test had long unique keywords beside a tight budget.
+
+A term now takes one place for every 16 bytes, so that field lists nothing. On three nodes and one seed, the same rows fill 88.8% of the memory, where 0.6.0 took 86.0%. We believe that the rest is a second text field's own places, and the counts by field. **That is still a regression** for small collections on nearly full nodes. The next things to try are to leave out terms that one row has, and fewer places for each field. Both need relevance measured again.

@@ -57,6 +57,13 @@ class SearchedFieldsTest extends ShelfTest {
     assertThat(shelf.search(shelf.slice(), request).hits()).map(Hit::id).startsWith("r4999");
   }
 
+  /** Every node of a collection holds its summary. */
+  @Test
+  void longUniqueKeywordsTakeNoRoomInTheSummary() throws IOException {
+    load(2_000, n -> "'title':'pears','brand':'%s%d'".formatted("x".repeat(200), n));
+    assertThat(shelf.summary.getFirst().content().charge()).isLessThan(20_000);
+  }
+
   private static String manyWords(int set, int count) {
     return String.join(" ", IntStream.range(0, count).mapToObj(n -> "w" + set + "x" + n).toList());
   }

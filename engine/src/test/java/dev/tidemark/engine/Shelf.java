@@ -47,7 +47,7 @@ final class Shelf implements AutoCloseable {
   private final Map<StoredObject, Arena> arenas = new ConcurrentHashMap<>();
   private final Map<String, byte[]> files = new HashMap<>();
   private final Map<StoredObject, OpenObject> open = new HashMap<>();
-  private List<Piece> summary = List.of();
+  List<Piece> summary = List.of();
   private long lastNumber;
 
   Shelf(Engine engine, BuildRules rules, Path folder) {

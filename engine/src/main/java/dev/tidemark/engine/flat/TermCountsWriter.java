@@ -13,7 +13,6 @@ import dev.tidemark.model.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +38,12 @@ final class TermCountsWriter {
   private static final int FEWEST_LISTED = 1 << 12;
 
   private static final int MOST_LISTED = 1 << 16;
+
+  /**
+   * A longer term takes the places of several. A field of long, unique keywords otherwise made its
+   * collection a fifth larger ({@code SearchedFieldsTest}).
+   */
+  private static final int BYTES_A_PLACE = 16;
 
   /** A keyword with more values in a segment is a code or an address, whose words are all rare. */
   private static final int MOST_KEYWORDS = 4_096;
@@ -158,13 +163,30 @@ final class TermCountsWriter {
     }
   }
 
+  /** The highest count among the terms of a field that do not get one of so many places. */
+  private long highestUnlisted(IntLongHashMap inField, int places) {
+    var placesByCount = new TreeMap<Long, Long>(Comparator.reverseOrder());
+    var text = new BytesRef();
+    for (var each : inField) {
+      long taken = Math.max(1, Math.ceilDiv(terms.get(each.key, text).length, BYTES_A_PLACE));
+      placesByCount.merge(each.value, taken, Long::sum);
+    }
+    long left = places;
+    for (var each : placesByCount.entrySet()) {
+      left -= each.getValue();
+      if (left < 0) {
+        return each.getKey();
+      }
+    }
+    return 0;
+  }
+
   private byte[] finish(long rows, double scale) {
     int most = Math.clamp(rows / 2, FEWEST_LISTED, MOST_LISTED);
     var kept = new HashMap<Integer, SortedMap<Integer, Long>>();
     int field = 0;
     for (IntLongHashMap inField : counts.values()) {
-      long[] sorted = Arrays.stream(inField.values().toArray()).sorted().toArray();
-      long tooFew = sorted.length <= most ? 0 : sorted[sorted.length - most - 1];
+      long tooFew = highestUnlisted(inField, most);
       for (var each : inField) {
         if (each.value > tooFew) {
           kept.computeIfAbsent(each.key, _ -> new TreeMap<>())
