@@ -34,3 +34,20 @@ The output went to a file that was to be summed up at the end, so it was lost wi
 Run by hand, the load stopped at 95% of the rows, with every node full and writes refused with `no_room`. The fix of [FIND-21](bugs/FIND-21.md) had given each field its own 4,096 places in a collection's summary. The workload has a keyword of 220 bytes that differs in every row, and all its values were listed. So the summary of one collection of 3.2 MB took 668 KB. No test had long unique keywords beside a tight budget.
 
 A term now takes one place for every 16 bytes, so that field lists nothing. On three nodes and one seed, the same rows fill 88.8% of the memory, where 0.6.0 took 86.0%. We believe that the rest is a second text field's own places, and the counts by field. **That is still a regression** for small collections on nearly full nodes. The next things to try are to leave out terms that one row has, and fewer places for each field. Both need relevance measured again.
+
+## The second attempt
+
+**With that fix, 10cc2b6d is slower than 0.6.0.** The two ran in turn again, with `--warmup 100 --seconds 45 --seed 51377`, which is shorter than the usual method. No answer was wrong, and no run met the targets for latency. The host took too much CPU for these runs to size the difference.
+
+| run | commit | `vcpu_wait_s` | the host took | freshness | search | memory after loading | cores of coordinators, nodes, workers | store writes for 1,000 | searches unanswered |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 436dc191 | 1,511 | 22% | 27,394 / never | 356 / never | 85.2% | 2.4, 14.9, 2.3 | 7.4 | 13,169 |
+| 2 | 10cc2b6d | 1,345 | 26% | 18,874 / never | 532 / never | 87.9% | 2.2, 13.7, 2.5 | 9.0 | 18,264 |
+| 3 | 436dc191 | 945 | 18% | 94 / 3,572 | 15 / 272 | 85.2% | 3.2, 14.0, 2.1 | 6.7 | 0 |
+| 4 | 10cc2b6d | 748 | 14% | 6,685 / never | 119 / never | 87.9% | 2.8, 14.6, 3.3 | 8.9 | 4,028 |
+| 5 | 436dc191 | 543 | 11% | 50 / 138 | 5.9 / 58 | 85.2% | 3.3, 14.4, 2.0 | 6.6 | 0 |
+| 6 | 10cc2b6d | 308 | 10% | 78 / 1,090 | 11 / 358 | 87.9% | 3.3, 14.5, 2.6 | 8.8 | 0 |
+
+Runs 1, 2 and 4 ended with some offered writes unsaved.
+
+Three things differ in every pair: the nodes begin 2.7 points fuller, the store takes a fifth to a third more writes, and the workers are busier. Tails have only the room below 94%, so those points are about a third of it, and flushes must come sooner. That is our explanation, and no stage was traced. This workload's queries also [cost twice as much](tiers.md) in the engine. So the summary's size is the first thing to win back, and those queries the second.
