@@ -10,6 +10,6 @@
 
 **What was tried.** Cutting anywhere is wrong in an alphabet, where a row has both halves of a word by chance, so Thai is cut where ICU's dictionary ends a word. That dictionary left `ゲーミングマウス` whole, so a run of five kana or more is cut anywhere. It also cuts the 机 off 洗衣机, so a word of one character is graded as a typo.
 
-**What is left.** A query of just two characters is one word. `text` still needs every pair.
+**What is left.** Two characters are one word unless they are Chinese and the dictionary cuts them. `text` still needs every pair.
 
 **Tests.** `UnspacedScriptsTest`. Its examples are a model's, and no speaker has read them.

@@ -12,4 +12,6 @@
 
 **Tests.** `UnspacedScriptsTest`.
 
-**What is left.** At the first syllable of a second word that is typed without a space, as `삼성케` for `삼성 갤럭시 케이스`, the row is in a later tier. A row with `삼성케어` then hides it for that keystroke. Text matches by pairs of characters, and that syllable has no pair yet. The manual states this.
+**The second word.** At first, `삼성케` on the way to `삼성 갤럭시 케이스` left that row in a later tier, where a row with `삼성케어` hid it. The new word had no pair yet. In Thai and kana, the dictionary cannot say where half a word starts, and a Korean consonant lands in the word before (`갤럭싴`). Now the end of an unfinished query is also read as two words, at each place where one may start (`UnspacedWords.Apart`). Every character is indexed alone already, so no stored term changed.
+
+**What that costs.** Rows have a single character by chance: `운동화` also finds `운동복 화이트`, as it must if the shopper is typing that. These readings are graded as typos, so such rows come last, but they count in `total`. Two characters that the dictionary has as one word are never taken apart, or `手机` (phone) would count every hand mixer.

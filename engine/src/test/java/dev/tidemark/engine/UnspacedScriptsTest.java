@@ -9,6 +9,7 @@ import dev.tidemark.api.SearchResponse.Matched;
 import dev.tidemark.model.IndexSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,8 +98,71 @@ class UnspacedScriptsTest extends ShelfTest {
       SearchResponse answer = search(state);
       assertThat(answer.hits()).as(state).map(Hit::id).contains(title).doesNotContain("텐트");
       assertThat(answer.hits().getFirst().score()).as(state).isGreaterThan(3);
-      assertThat(answer.matched()).as(state).isEqualTo(Matched.ALL_WORDS);
+      assertThat(answer.hits())
+          .as("%s is no typo of the title", state)
+          .anyMatch(hit -> hit.id().equals(title) && hit.score() >= 2);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "蓝牙, 耳机, 运动",
+    "不锈钢, 保温杯, 真空",
+    "儿童, 自行车, 折叠",
+    "华为, 手机壳, 透明",
+    "红, 连衣裙, 色",
+    "红, 裙, 色长",
+    "ヨガ, マット, 厚手",
+    "ワイヤレス, イヤホン, 骨伝導",
+    "電動, 歯ブラシ, 音波",
+    "スマホ, ケース, 用",
+    "こども, くつした, 用の",
+    "子供, じてんしゃ, 用",
+    "หูฟัง, บลูทูธ, ไร้สาย",
+    "รองเท้า, ผู้ชาย, วิ่ง",
+    "เสื้อ, สีขาว, ยืด",
+    "กระเป๋า, หนัง, สะพาย",
+    "ยา, มะขาม, ดม",
+    "ชา, มะนาว, เย็น",
+    "ครีม, กันแดด, บำรุง",
+    "삼성, 케이스, 갤럭시"
+  })
+  void everyKeystrokeOfASecondWordFindsTheRow(String first, String second, String between) {
+    List<String> states =
+        IntStream.rangeClosed(1, second.length())
+            .mapToObj(typed -> first + second.substring(0, typed))
+            .toList();
+    assertEachFinds(first + between + second, states, first + between);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "삼성 갤럭시 케이스, 삼성ㅋ/삼성케/삼성켕/삼성케이/삼성케잇/삼성케이스",
+    "갤럭시 투명 케이스, 갤럭싴/갤럭시케/갤럭시켕/갤럭시케이",
+    "아기 순한 물티슈, 아김/아기무/아기물/아기뭁/아기물티/아기물팃/아기물티슈",
+    "남성 쿠션 운동화, 남성ㅇ/남성우/남성운/남성운ㄷ/남성운도/남성운동/남성운동ㅎ/남성운동호",
+    "키보드 원목 받침대, 키보듭/키보드바/키보드받/키보드받ㅊ/키보드받치"
+  })
+  void everyKoreanKeystrokeOfASecondWordFindsTheRow(String title, String states) {
+    assertEachFinds(title, List.of(states.split("/", -1)), title.substring(0, title.indexOf(' ')));
+  }
+
+  /** Rows that have each state as it stands come first, and must not hide the title. */
+  private void assertEachFinds(String title, List<String> states, String withFirstWordOnly) {
+    seal(Stream.concat(states.stream(), Stream.of(title, withFirstWordOnly)).toList());
+    for (String state : states) {
+      SearchResponse answer = search(state);
+      assertThat(answer.hits()).as(state).map(Hit::id).contains(title);
+      assertThat(answer.hits().getFirst().id()).as(state).startsWith(state);
+    }
+    assertThat(search(states.getLast()).hits()).map(Hit::id).doesNotContain(withFirstWordOnly);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ข้าว, ข้อมือสีขาว", "蓝牙, 蓝色牙刷", "手机, 手动咖啡机", "红连衣, 红色上衣", "가방, 가죽 방석"})
+  void anUnfinishedWordIsNotCutJustAnywhere(String word, String pieces) {
+    seal(List.of(word, pieces));
+    assertThat(search(word).hits()).map(Hit::id).containsExactly(word);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tidemark.engine.analysis;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.BreakIterator;
 import com.ibm.icu.util.ULocale;
@@ -18,11 +20,26 @@ import java.util.Map;
  * both halves of a word by chance: ข้อมือสีขาว (white wrist) has those of ข้าว (rice). So those are
  * cut only where ICU's dictionaries end a word. They leave most katakana whole, so a long run of
  * kana is cut anywhere too.
+ *
+ * <p>No dictionary knows where a word starts that is still being typed, and its first character has
+ * no pair yet. So the end of an unfinished query has {@link Apart more readings}.
  */
 public final class UnspacedWords {
   public static final UnspacedWords NONE = new UnspacedWords();
 
   private static final int LONG_KANA = 5;
+
+  /**
+   * A reading of some characters as two words. A row that has all its terms counts as having the
+   * pairs in {@code words}.
+   *
+   * @param unfinished whether more strokes may change the last term
+   * @param guess whether rows have these terms by chance too
+   */
+  public record Apart(
+      int start, int end, long words, List<String> terms, boolean unfinished, boolean guess) {}
+
+  private final List<Apart> apart = new ArrayList<>(0);
 
   /** A bit for each pair that may lie between two words. The next pair then stands for it. */
   private long between;
@@ -30,7 +47,7 @@ public final class UnspacedWords {
   /** By its place in the text, the pair that a word of one character stands for. */
   private final Map<Integer, Long> alone = new HashMap<>(0);
 
-  /** The bits of each run of several pairs. */
+  /** The bits of each run of pairs. */
   private final List<Long> runs = new ArrayList<>(0);
 
   private UnspacedWords() {}
@@ -42,11 +59,16 @@ public final class UnspacedWords {
       while (last + 1 < words.size() && overlap(words.get(last), words.get(last + 1))) {
         last++;
       }
-      if (last > first) {
+      if (isPair(words.get(first))) {
         found.addRun(text, words.subList(first, last + 1), first);
       }
     }
     return found;
+  }
+
+  private static boolean isPair(Token word) {
+    return Letters.of(word.term().codePointAt(0)) == Letters.UNSPACED
+        && word.term().codePointCount(0, word.term().length()) == 2;
   }
 
   private static boolean overlap(Token pair, Token next) {
@@ -63,7 +85,10 @@ public final class UnspacedWords {
     var starts = new int[count + 1];
     var cuts = new boolean[count + 1];
     for (int at = 0; at <= count; at++) {
-      starts[at] = at < pairs.size() ? pairs.get(at).start() : pairs.get(at - 2).end();
+      starts[at] =
+          at < pairs.size()
+              ? pairs.get(at).start()
+              : at > 1 ? pairs.get(at - 2).end() : text.offsetByCodePoints(starts[0], 1);
       cuts[at] = at == 0 || at == count || dictionary.isBoundary(starts[at]);
     }
     for (int at = 1; at + 1 < pairs.size(); at++) {
@@ -72,7 +97,7 @@ public final class UnspacedWords {
         between |= 1L << (firstBit + at);
       }
     }
-    for (int at = 0; at < count; at++) {
+    for (int at = 0; at < count && count > 2; at++) {
       // Two that stand alone are never neighbours: the dictionary cuts up a word that it lacks.
       boolean mayStandAlone =
           at == 0 ? count > 3 || !cuts[2] : at == count - 1 || (!cuts[at - 1] && !cuts[at + 2]);
@@ -85,6 +110,88 @@ public final class UnspacedWords {
         between &= at == 0 ? ~(2L << firstBit) : -1L;
       }
     }
+    boolean unfinished = pairs.getLast().end() == text.length();
+    String pair = pairs.getFirst().term();
+    if (cuts[1]
+        && (count == 2 || (count == 3 && unfinished))
+        && pair.codePoints().allMatch(c -> UScript.getScript(c) == UScript.HAN)) {
+      String second = count == 2 ? lastOf(pair) : pairs.getLast().term();
+      List<String> terms = List.of(firstOf(pair), second);
+      apart.add(new Apart(starts[0], starts[count], 1L << firstBit, terms, false, true));
+    }
+    if (unfinished) {
+      addLastWords(pairs, firstBit, cuts);
+      addCarriedOver(pairs, firstBit);
+    }
+  }
+
+  /** Adds each place at which the word that is being typed may start: 케 in 삼성케, マッ in ヨガマッ. */
+  private void addLastWords(List<Token> pairs, int firstBit, boolean[] cuts) {
+    int last = pairs.size() - 1;
+    // The dictionary may have taken its start for the end of the word before, but of no earlier
+    // one.
+    for (int at = last, wordsBack = 0; at > 0 && wordsBack < 2; at--) {
+      Token across = pairs.get(at);
+      long bit = 1L << (firstBit + at);
+      if ((between & bit) == 0 && mayEndAndStartWords(across.term())) {
+        var terms = new ArrayList<String>();
+        if (at == 1 && alone.containsKey(pairs.getFirst().start())) {
+          // Or nothing would ask for the second character.
+          terms.add(pairs.getFirst().term());
+        }
+        if (at == last) {
+          terms.add(lastOf(across.term()));
+        }
+        pairs.subList(at + 1, last + 1).forEach(each -> terms.add(each.term()));
+        apart.add(new Apart(across.start(), pairs.getLast().end(), bit, terms, true, true));
+      }
+      wordsBack += cuts[at + 1] ? 1 : 0;
+    }
+  }
+
+  /**
+   * The same where a Korean consonant belongs to the next syllable. On the way to 케이스, 갤럭싴 is 갤럭시
+   * and ㅋ, and 삼성켕 is 삼성 and 케ㅇ.
+   */
+  private void addCarriedOver(List<Token> pairs, int firstBit) {
+    Token last = pairs.getLast();
+    String three = Hangul.carriedOver(last.term());
+    if (three == null) {
+      return;
+    }
+    long bit = 1L << (firstBit + pairs.size() - 1);
+    List<String> atConsonant = List.of(three.substring(0, three.length() - 1), lastOf(three));
+    apart.add(new Apart(last.start(), last.end(), with(bit), atConsonant, true, true));
+    if (pairs.size() > 1) {
+      List<String> atSyllable = List.of(three.substring(three.length() - 2));
+      apart.add(new Apart(last.start(), last.end(), bit, atSyllable, true, false));
+    }
+  }
+
+  /** A mark or a vowel sign belongs to the letter before it, and Thai's เ to the one after. */
+  private static boolean mayEndAndStartWords(String pair) {
+    int next = pair.codePointBefore(pair.length());
+    boolean dependent =
+        UCharacter.hasBinaryProperty(next, UProperty.GRAPHEME_EXTEND)
+            || UCharacter.getIntPropertyValue(next, UProperty.INDIC_SYLLABIC_CATEGORY)
+                == UCharacter.IndicSyllabicCategory.VOWEL_DEPENDENT;
+    return !leads(pair.codePointAt(0)) && (leads(next) || !dependent);
+  }
+
+  private static boolean leads(int character) {
+    return UCharacter.hasBinaryProperty(character, UProperty.LOGICAL_ORDER_EXCEPTION);
+  }
+
+  private static String firstOf(String characters) {
+    return Character.toString(characters.codePointAt(0));
+  }
+
+  private static String lastOf(String characters) {
+    return Character.toString(characters.codePointBefore(characters.length()));
+  }
+
+  public List<Apart> apart() {
+    return apart;
   }
 
   private static boolean isCutAnywhere(int character, int runLength) {

@@ -110,6 +110,7 @@ final class QueryWords {
       if (synonyms.longest() > 0) {
         addGuessedSynonyms(asTyped, analysis, wanted);
       }
+      unspaced.apart().forEach(apart -> addApart(apart, analysis, wanted));
       addHalves(analysis, wanted);
     }
     return wanted;
@@ -123,6 +124,19 @@ final class QueryWords {
       Variants alone = variants(part, List.of(), analysis, Reach.STRICT, false);
       offer(new Wanted(sought, List.of(alone), Closeness.HALVES), wanted);
     }
+  }
+
+  private void addApart(UnspacedWords.Apart apart, Analysis analysis, List<Wanted> wanted) {
+    List<Variants> all =
+        apart.terms().stream()
+            .map(term -> new Variants(term, null, analysis, Reach.STRICT, null, vocabulary))
+            .toList();
+    if (apart.unfinished()) {
+      all.getLast().orFinishedAs(Hangul.finished(apart.terms().getLast()));
+    }
+    Role role = apart.guess() ? Role.JOINED : Role.WORD;
+    var sought = new Wanted.Sought(apart.start(), apart.end(), apart.words(), role, true);
+    offer(new Wanted(sought, all, apart.guess() ? Closeness.HALVES : Closeness.COMPLETION), wanted);
   }
 
   /** Adds 가방 for 갑. */
