@@ -1,6 +1,8 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.TailEntry;
+import java.util.List;
 
 /**
  * The small writes that follow one slice, its <em>base</em>. One thread appends them, and any
@@ -32,4 +34,10 @@ public interface WriteBuffer {
    *     #length}
    */
   Searchable at(long length);
+
+  /** As {@link LiveRows#counts} for all the base's shards, at a length that {@link #at} takes. */
+  List<Long> liveRowsAt(long length);
+
+  /** As {@link LiveRows#ignored}: the base's, and those of the entries up to such a length. */
+  IgnoredLines ignoredAt(long length);
 }

@@ -22,12 +22,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +97,31 @@ class WriteBufferTest {
       asked.forEach(each -> check(again, each));
       changeBase();
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyLengthCountsRowsAndIgnoredLinesAsBuiltSegmentsDo(int seed) throws IOException {
+    begin(seed);
+    WriteBuffer buffer = replayed();
+    var expected = new LinkedHashMap<Long, LiveRows>();
+    for (int step = 0; step < 100; step++) {
+      // A built segment forgets a line that its write replaces, and so does not count it.
+      buffer.append(write(lines().stream().filter(firstOfEachId()).toList()));
+      expected.put(buffer.length(), build(tail).liveRows());
+    }
+    var lengths = new ArrayList<>(expected.keySet());
+    Collections.shuffle(lengths, random);
+    for (long length : lengths) {
+      assertThat(buffer.liveRowsAt(length)).isEqualTo(expected.get(length).counts(shards));
+      assertThat(buffer.ignoredAt(length)).isEqualTo(expected.get(length).ignored());
+    }
+    assertThat(buffer.ignoredAt(buffer.length()).byShard()).isNotEmpty();
+  }
+
+  private static Predicate<Row> firstOfEachId() {
+    var seen = new HashSet<String>();
+    return line -> seen.add(line.id());
   }
 
   /** Days pass, so revisions are dated, expire, are inherited and are forgotten. */

@@ -46,6 +46,8 @@ public final class BufferedRows {
   private final StateList changesOfArrivals = new StateList();
   private final List<StateList> changesOfSegments;
 
+  private final Tally tally = new Tally();
+
   private volatile long length;
 
   /** The last entry that the writer began. It is above {@link #length} if that one failed. */
@@ -71,6 +73,10 @@ public final class BufferedRows {
 
   public long length() {
     return length;
+  }
+
+  public Tally tally() {
+    return tally;
   }
 
   /** The states with which a row got a home in the buffer. */
@@ -187,6 +193,11 @@ public final class BufferedRows {
     }
     if (state.arrives()) {
       arrivals.add(state);
+    }
+    if (effect == Effect.IGNORED) {
+      tally.add(line.change(), id.shard, Tally.Event.IGNORED);
+    } else if (existed != history.exists()) {
+      tally.add(line.change(), id.shard, existed ? Tally.Event.DIED : Tally.Event.BORN);
     }
     id.latest = state;
   }

@@ -1,15 +1,19 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.LiveRows;
 import dev.tidemark.engine.Searchable;
 import dev.tidemark.engine.WriteBuffer;
 import dev.tidemark.engine.buffer.BufferBase;
 import dev.tidemark.engine.buffer.BufferedRows;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.TailEntry;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -25,6 +29,7 @@ final class FlatBuffer implements WriteBuffer {
   private record View(long length, Searchable segments) {}
 
   private final SearchedSegments base;
+  private final LiveRows live;
   private final BufferedRows rows;
   private final List<ChangedSegment> stored = new ArrayList<>();
   private final BufferRuns runs;
@@ -32,7 +37,8 @@ final class FlatBuffer implements WriteBuffer {
   /** It is weak, so that the buffer keeps no reader that has been replaced or evicted. */
   private volatile WeakReference<View> lastView = new WeakReference<>(null);
 
-  FlatBuffer(CollectionSpec spec, SearchedSegments base, SearchCache cache) {
+  FlatBuffer(CollectionSpec spec, SearchedSegments base, LiveRows live, SearchCache cache) {
+    this.live = live;
     this.base = base;
     var beneath = new ArrayList<BufferBase.Segment>();
     for (OpenSegment segment : base.segments()) {
@@ -64,12 +70,32 @@ final class FlatBuffer implements WriteBuffer {
   }
 
   @Override
-  public Searchable at(long length) {
+  public List<Long> liveRowsAt(long length) {
+    require(length);
+    Map<Integer, Long> gained = rows.tally().gainedAt(length);
+    Iterator<Long> stored = live.counts(base.shards()).iterator();
+    return base.shards().stream()
+        .mapToObj(shard -> stored.next() + gained.getOrDefault(shard, 0L))
+        .toList();
+  }
+
+  @Override
+  public IgnoredLines ignoredAt(long length) {
+    require(length);
+    return live.ignored().plus(rows.tally().ignoredAt(length));
+  }
+
+  private void require(long length) {
     if (length < rows.baseLength() || length > rows.length()) {
       throw new IllegalArgumentException(
           "the buffer has the lengths from %d to %d, and not %d"
               .formatted(rows.baseLength(), rows.length(), length));
     }
+  }
+
+  @Override
+  public Searchable at(long length) {
+    require(length);
     View view = lastView.get();
     if (view == null || view.length != length) {
       view = new View(length, segmentsAt(length));

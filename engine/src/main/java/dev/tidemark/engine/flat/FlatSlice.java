@@ -86,7 +86,7 @@ final class FlatSlice implements Slice {
 
   @Override
   public WriteBuffer newBuffer() {
-    return new FlatBuffer(spec, all, vocabulary.cache);
+    return new FlatBuffer(spec, all, live, vocabulary.cache);
   }
 
   @Override
