@@ -10,6 +10,6 @@
 
 **Cost.** A full sleeper refuses such a field with `no_room`.
 
-**What is still open.** The room that nodes keep for a wake does not include these indexes. So a neighbour that fills the node after the fields were added still brings this about. A model that tested the fix saw that once on real processes, and did not repeat it. `WakeRoomTest.norDoesANeighbourTakeThatRoom` is expected to fail. It shows that 52 of a sleeper's 60 rewrites then lack room, and not the failed wake. It passes without the neighbour's rows, and without the fields. Keeping that room too was not tried: a sleeper that got its fields from an earlier release might then fit nowhere, and have no room kept at all.
+**The rest.** The room that nodes keep for a wake did not include these indexes, so a neighbour that filled the node after the fields were added brought this about again: 52 of a sleeper's 60 rewrites then lacked room. `WakeRoom` now keeps it too, also for a sleeper that a new planner knows only from the catalog. We had feared that a sleeper which got its fields from an earlier release would then fit nowhere, and have no room kept at all. So this part may be overdrawn, as its synonyms may: it stops neighbours' rows, and no wake. `WakeRoomTest.norDoesANeighbourTakeThatRoom` was the expected failure.
 
 **Test.** `WakeRoomTest.aSleeperTakesNeitherFieldsNorRowsInTheRoomOfTheIndexesThatItsRewritesAdd` fails without the fix. `aSleeperWakesHoweverManyFieldsItHasGained` now adds its fields on a larger budget, and then wakes on the same one as before.

@@ -7,8 +7,10 @@ import dev.tidemark.core.protocol.ReplicaReport.Pin;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
@@ -57,6 +59,9 @@ final class FakeNode {
   String troubled = "shop";
   long patchedBytes;
   long pinnedLineBytes;
+
+  /** The rows that it finds in each shard of the shop, if it counts them. */
+  long liveRows = -1;
 
   /** What it has built from patches for each other collection, while it holds that. */
   long patchedElsewhere;
@@ -150,7 +155,7 @@ final class FakeNode {
                 admitting.get(name),
                 pins.getOrDefault(name, List.of()),
                 name.equals("shop") ? waste : List.of(),
-                List.of(),
+                name.equals("shop") ? rowsOf(held) : List.of(),
                 0));
       }
     }
@@ -168,6 +173,16 @@ final class FakeNode {
         false,
         FromPeer.Phase.SERVING,
         pinnedLineBytes);
+  }
+
+  private List<SliceRows> rowsOf(Assignment held) {
+    return held.slices().stream()
+        .filter(slice -> liveRows >= 0 && isOpen(held, slice))
+        .map(
+            slice ->
+                new SliceRows(
+                    slice, Collections.nCopies(slice.shards().size(), liveRows), IgnoredLines.NONE))
+        .toList();
   }
 
   private boolean isOpen(Assignment held, SliceId slice) {

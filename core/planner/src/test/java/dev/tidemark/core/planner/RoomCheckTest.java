@@ -3,6 +3,7 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
@@ -26,6 +27,7 @@ import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionStatus.CopyState;
+import dev.tidemark.model.status.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each kind of record is saved only if its collection can be served afterwards. */
@@ -189,6 +192,26 @@ class RoomCheckTest {
     sealDeletes(10, true);
     appendDeletes(0, false);
     appendDeletes(10, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,false", "10,true", "95,false", "95,true"})
+  void aRefusalSaysWhenDeletedRowsRevisionsAreItsCause(long liveOfAHundred, boolean byQuota) {
+    rig.nodes.get("n1").liveRows = liveOfAHundred;
+    rig.write("shop", 15 * MB);
+    if (byQuota) {
+      rig.call(new Call.SetQuota("shop", 310 * MB));
+    } else {
+      rig.write("other", 13 * MB);
+    }
+
+    String refusal = catchThrowable(() -> rig.write("shop", MB)).getMessage();
+
+    Problem problem = rig.status("shop").problems().getFirst();
+    for (String told : List.of(refusal, problem.message() + problem.remedy())) {
+      assertThat(told.contains("chiefly of shop, whose revisions")).isEqualTo(liveOfAHundred == 10);
+      assertThat(told.contains("delete rows")).isEqualTo(liveOfAHundred == 95);
+    }
   }
 
   @Test

@@ -193,11 +193,14 @@ class WakeRoomTest {
     assertThat(wakes("sleeper")).isTrue();
   }
 
-  @Test
-  @KnownBug(id = "WAKE-11", fails = "segments whose rewrites had no room")
-  void norDoesANeighbourTakeThatRoom() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesANeighbourTakeThatRoom(boolean underANewPlanner) {
     sleeperOfManySegments(8 * MB);
     addManyTextFields();
+    if (underANewPlanner) {
+      leadAfter(new CatalogRecord.Redefined("sleeper", rig.state("sleeper").spec()), 8 * MB);
+    }
     rig.create("feed", 1, 1);
     fill(() -> rig.write("feed", 100_000));
 

@@ -267,7 +267,7 @@ public final class Footprint {
         rows += whole;
         bytes += whole == 0 ? 0 : content.lengthOf(content.rowCount());
         large.addAll(PatchedSizes.ofRows(content));
-        if (content.rowCount() > 0 && !content.isOfPatches()) {
+        if (isIndexed(content)) {
           segments++;
           indexes += content.indexes().size();
         }
@@ -541,10 +541,25 @@ public final class Footprint {
    */
   long missingIndexRoom(CollectionSpec spec, ShardSet placed) {
     Weight weight = ofNewest(placed);
-    return spec.opaque()
-        ? 0
-        : TailCharge.OBJECT_BYTES
-            * Math.max(0, weight.segments() * spec.indexes().size() - weight.indexes());
+    return indexRoom(spec, weight.segments() * spec.indexes().size() - weight.indexes());
+  }
+
+  /** The same for a whole copy, from a state alone. */
+  static long missingIndexRoom(CollectionState state) {
+    long missing = 0;
+    for (Piece piece : state.newest().pieces()) {
+      Content content = piece.content();
+      missing += isIndexed(content) ? state.spec().indexes().size() - content.indexes().size() : 0;
+    }
+    return indexRoom(state.spec(), missing);
+  }
+
+  private static boolean isIndexed(Content content) {
+    return content.rowCount() > 0 && !content.isOfPatches();
+  }
+
+  private static long indexRoom(CollectionSpec spec, long missing) {
+    return spec.opaque() ? 0 : TailCharge.OBJECT_BYTES * Math.max(0, missing);
   }
 
   /** The room for the patches among current's segments, on a node that has built none of them. */
@@ -593,7 +608,8 @@ public final class Footprint {
         collection.state().spec(),
         shards ->
             saved(shards) + patchRoom(patches, shards) + storedPatchRoom(shards) + ownSynonyms(),
-        largest);
+        largest,
+        missingIndexRoom(collection.state().spec(), collection.allShards()));
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 
@@ -103,6 +104,9 @@ public final class Ledger {
 
   private long unstuckAt;
 
+  private Optional<RememberedDeletes> remembered = Optional.empty();
+  private long rememberedUntil = Long.MIN_VALUE;
+
   Ledger(PlannerState planner, NodeState node) {
     this.planner = planner;
     this.node = node;
@@ -160,6 +164,15 @@ public final class Ledger {
   /** About what deletes take here. It reads every segment of the node. */
   private long deletes() {
     return node.replicas().stream().mapToLong(Footprint::deletes).sum();
+  }
+
+  /** As of the last second, so that a flood of refusals reads the node's segments only once. */
+  Optional<RememberedDeletes> rememberedDeletes() {
+    if (planner.now() >= rememberedUntil) {
+      remembered = RememberedDeletes.on(node);
+      rememberedUntil = planner.now() + 1_000;
+    }
+    return remembered;
   }
 
   /**

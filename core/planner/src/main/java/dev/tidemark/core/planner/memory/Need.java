@@ -16,12 +16,19 @@ import java.util.stream.IntStream;
  * have it.
  *
  * @param charge what a copy of some shards comes to
+ * @param toRewrite the room for the indexes that its segments gain when they are next rewritten. A
+ *     wake does not ask for it, but it is kept.
  */
-public record Need(CollectionSpec spec, ToLongFunction<ShardSet> charge, long largestSegment) {
+public record Need(
+    CollectionSpec spec, ToLongFunction<ShardSet> charge, long largestSegment, long toRewrite) {
   /**
    * A copy that must be split takes half of each node's room, or as few eighths more as will do.
    */
   private static final int EIGHTHS = 8;
+
+  public Need(CollectionSpec spec, ToLongFunction<ShardSet> charge, long largestSegment) {
+    this(spec, charge, largestSegment, 0);
+  }
 
   public long of(ShardSet shards) {
     return charge.applyAsLong(shards);
@@ -35,7 +42,8 @@ public record Need(CollectionSpec spec, ToLongFunction<ShardSet> charge, long la
     return new Need(
         spec,
         shards -> of(shards) + more.applyAsLong(shards),
-        Math.max(largestSegment, itsLargestSegment));
+        Math.max(largestSegment, itsLargestSegment),
+        toRewrite);
   }
 
   /** As many copies as were asked for, unless there are fewer nodes. */

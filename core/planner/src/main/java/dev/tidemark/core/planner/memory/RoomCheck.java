@@ -22,10 +22,12 @@ record RoomCheck(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
     @Override
     public String describe() {
       String lack = "node %s lacks %d bytes for these rows".formatted(ledger.node().id(), missing);
-      return ledger.wakeRoom() == 0
-          ? lack
-          : "%s, beside the %d that it keeps for on-demand collections to wake in"
-              .formatted(lack, ledger.wakeRoom());
+      if (ledger.wakeRoom() > 0) {
+        lack +=
+            ", beside the %d that it keeps for on-demand collections to wake in"
+                .formatted(ledger.wakeRoom());
+      }
+      return lack + ledger.rememberedDeletes().map(it -> ", and " + it.describe()).orElse("");
     }
   }
 

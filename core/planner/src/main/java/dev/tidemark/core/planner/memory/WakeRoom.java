@@ -93,7 +93,9 @@ public final class WakeRoom {
     Size size =
         Size.of(
             spec,
-            plain ? state.current().all().charge() : Footprint.saved(state, spec.allShards()));
+            plain
+                ? state.current().all().charge() + Footprint.missingIndexRoom(state)
+                : sizeOf(state));
     if (size.bytes() > small || sizes.size() < SORTED_PER_TICK) {
       add(size);
       return;
@@ -114,10 +116,12 @@ public final class WakeRoom {
           .catalog()
           .collection(unsorted.remove().name())
           .filter(state -> state.spec().onDemand() && !sizes.containsKey(state.spec().name()))
-          .ifPresent(
-              state ->
-                  add(Size.of(state.spec(), Footprint.saved(state, state.spec().allShards()))));
+          .ifPresent(state -> add(Size.of(state.spec(), sizeOf(state))));
     }
+  }
+
+  private static long sizeOf(CollectionState state) {
+    return Footprint.saved(state, state.spec().allShards()) + Footprint.missingIndexRoom(state);
   }
 
   private void add(Size size) {
@@ -166,7 +170,8 @@ public final class WakeRoom {
   }
 
   /** Takes in an on-demand collection's size, and keeps the room for it as far as there is any. */
-  public void keep(Need need) {
+  public void keep(Need toWake) {
+    Need need = toWake.plus(_ -> toWake.toRewrite(), 0);
     if (note(need.spec(), need.whole()) && !isCovered(need)) {
       reserveWhatThereIs(need);
     }
@@ -284,7 +289,8 @@ public final class WakeRoom {
     return new Need(
         state.spec(),
         shards -> Footprint.saved(state, shards) + unlisted,
-        Footprint.largestSaved(state));
+        Footprint.largestSaved(state),
+        Footprint.missingIndexRoom(state));
   }
 
   private boolean isCovered(Need need) {
@@ -326,7 +332,7 @@ public final class WakeRoom {
   }
 
   private boolean reserveTightly(Need need, List<Ledger> nodes, int fewer, int steps) {
-    long own = HeldSynonyms.weigh(need.spec().synonyms());
+    long own = HeldSynonyms.weigh(need.spec().synonyms()) + need.toRewrite();
     return reserve(need, nodes, fewer, _ -> 0)
         || reserve(need, nodes, fewer, node -> -steps * node.step() - node.overlookable() - own);
   }

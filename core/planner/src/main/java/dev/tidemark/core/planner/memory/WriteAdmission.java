@@ -124,12 +124,21 @@ public final class WriteAdmission {
     if (!deletes) {
       return more + "or drop a collection";
     }
+    if (intake.mayStay() && isFullOfRevisions()) {
+      return more + RememberedDeletes.ADVICE;
+    }
     return more
         + switch (intake) {
           case ROWS -> "delete rows, or write smaller batches";
           case TOMBSTONES -> "or first delete rows that exist, in batches of their own";
           case REVISED_DELETES, DELETES -> "or delete in smaller batches";
         };
+  }
+
+  private boolean isFullOfRevisions() {
+    return collection.replicas().stream()
+        .map(replica -> ledgers.of(replica.node()))
+        .anyMatch(ledger -> ledger.isInDemand() && ledger.rememberedDeletes().isPresent());
   }
 
   private void remember(List<String> keys, Demand demand, Intake intake) {

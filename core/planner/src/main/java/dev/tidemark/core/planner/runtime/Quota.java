@@ -3,12 +3,14 @@ package dev.tidemark.core.planner.runtime;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Footprint;
+import dev.tidemark.core.planner.memory.RememberedDeletes;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +94,20 @@ public final class Quota {
     return quota == null || total <= quota
         ? null
         : "these rows would bring %s to %d bytes, and its quota is %d"
-            .formatted(collection.name(), total, quota);
+                .formatted(collection.name(), total, quota)
+            + remembered().map(it -> "; " + it.describe()).orElse("");
+  }
+
+  /** What cures a refusal. */
+  String remedy() {
+    return remembered().isPresent()
+        ? "raise the quota, " + RememberedDeletes.ADVICE
+        : "delete rows that exist, in batches of their own, or raise the quota";
+  }
+
+  private Optional<RememberedDeletes> remembered() {
+    return Optional.ofNullable(collection.state().spec().quotaBytes())
+        .flatMap(quota -> RememberedDeletes.inQuota(collection.replicas(), quota));
   }
 
   private void require(long more) {
@@ -103,8 +118,8 @@ public final class Quota {
       throw new TidemarkException(
           ErrorCode.OVER_QUOTA,
           excess
-              + "; replaced and deleted rows are being compacted away. If this lasts, delete rows"
-              + " that exist, in batches of their own, or raise the quota");
+              + "; replaced and deleted rows are being compacted away. If this lasts, "
+              + remedy());
     }
   }
 

@@ -194,8 +194,7 @@ public final class WriteGate {
     }
     String excess = last.intake().mayStay() ? quota.excess(last.contents()) : null;
     if (excess != null) {
-      return Optional.of(
-          problem(Problem.Kind.OVER_QUOTA, excess, "delete rows, or raise its quota"));
+      return Optional.of(problem(Problem.Kind.OVER_QUOTA, excess, quota.remedy()));
     }
     Intake intake = last.intake();
     return Optional.ofNullable(room.lack(last.contents(), intake))
