@@ -6,6 +6,6 @@
 
 **Cause.** Only the calls of nodes and workers passed through `Acknowledgements`. The commands have their own way to the planner.
 
-**Fix.** Their drop and their last step pass through it too, so the restore also needs the lease. The restore of a whole cluster still does not wait, since the nodes that would write its archive may join only afterwards. Its source is still there, and the first write waits for all that came before it.
+**Fix.** Their drop and their last step pass through it too, so the restore also needs the lease. The restore of a whole cluster from a backup waits for the archive too, and tells the operator to keep the backup if that fails. A restore from the archive does not wait. Its nodes may join only afterwards, and its source stays in the store until the new archive has begun.
 
-**Test.** `LeaseTest.theCommandsThatMoveACollectionWaitForTheArchiveToo`. Without the fix both commands succeeded.
+**Test.** `LeaseTest.theCommandsThatMoveACollectionWaitForTheArchiveToo`. Without the fix both commands succeeded. `aWholeRestoreWaitsForTheArchiveToo` has the whole restore.

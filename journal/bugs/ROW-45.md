@@ -16,6 +16,6 @@ It needs a feed that is out of order. In order, that line comes before the patch
 | Follow each carried patch with a delete of the same revision, which is ignored if the patch applied. | The pair is no column patch, so every patched row would need its room twice. |
 | Do that only for rows that the draft lacks. | The job that carries writes must then read the draft's ids, and so wait for the jobs before it, while a publish holds writers back. |
 
-**Cost.** Release 0.6.0 would pass over the flag, so an object that has it says format 8, and none is written below feature level 3. A patch that was carried over before the level was raised still leaves no revision.
+**Cost.** Release 0.6.0 would pass over the flag, so an object that has it says format 8, and none is written below feature level 3. Patches that were carried over before the level was raised are [carried again](ROW-46.md) by the publish. The exception is a following copy that has itself deleted the row. It mixes carried writes with its own, so they cannot be lifted off, and the upgrade page says to make it again.
 
 **Tests.** `RebuiltRevisionsTest.aRowThatTheDraftLacksKeepsTheRevisionOfALaterPatch` on a cluster, and `CarriedRevisionsTest` for each way of carrying, for expiry and against a model.

@@ -6,8 +6,8 @@
 
 **Cause.** A refused publish leaves the revisions on its draft, so that the next need not lay them on again. Below feature level 3 those are only the deleted rows', and the catalog does not say which kind they are.
 
-**Fix.** Raising the level to 3 takes them off every draft.
+**Fix.** What lies on top of a draft now says whether it was carried with all revisions. A publish at level 3 lifts off any top that was not, and carries it again.
 
-**Limit.** By reading, a backup of level 2 that has such a draft still brings them into a cluster of level 3. That draft's publish then does what 0.6.0's did, unless the draft is written first.
+The first fix lifted the revisions when the level was raised. That missed a backup of level 2 which is restored into a cluster of level 3, and the patches of [ROW-45](ROW-45.md).
 
 **Test.** `RevisionsAcrossFinalizeTest`.

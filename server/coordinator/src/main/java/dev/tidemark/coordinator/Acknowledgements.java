@@ -75,6 +75,11 @@ record Acknowledgements(Supplier<Optional<String>> lease, @Nullable Archive arch
     return guard(Kind.CHANGE, answer);
   }
 
+  /** For a whole restore, which comes before any lease. */
+  CompletableFuture<?> awaitArchive() {
+    return awaitArchiveIf(true);
+  }
+
   private <R> CompletableFuture<R> guard(Kind kind, Supplier<CompletableFuture<R>> answer) {
     if (kind == Kind.OTHER) {
       return answer.get();

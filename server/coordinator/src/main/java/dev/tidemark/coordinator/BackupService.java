@@ -167,6 +167,22 @@ final class BackupService {
         commit(request.backup(), base);
       }
     }
+    // The operator may delete a backup next. An archive stays, and its nodes may join only later.
+    if (!request.source().onlyChecks() && request.backup().provenance().succeeds().isEmpty()) {
+      awaitArchive();
+    }
+  }
+
+  private void awaitArchive() {
+    try {
+      var _ = Failures.await(steps.acknowledgements().awaitArchive());
+    } catch (TidemarkException e) {
+      throw new TidemarkException(
+          e.code(),
+          "the backup is restored, but keep it until status no longer says that the archive lags: "
+              + e.getMessage(),
+          e);
+    }
   }
 
   /** Only the first cell knows whose place a later cell's restore takes. */

@@ -123,6 +123,34 @@ class LeaseTest {
     }
   }
 
+  @Test
+  void aWholeRestoreWaitsForTheArchiveToo(@TempDir Path backups) throws IOException {
+    Path backup = backups.resolve("whole");
+    try (LocalCluster old = Clusters.named("acknowledge-backup").nodes(1).start()) {
+      SetUp.run(() -> new Http(old.url()).put(SHOP, "{\"fields\": {}}").ok());
+      cli(old).ok("backup", backup);
+    }
+    try (LocalCluster fresh =
+        Clusters.named("acknowledge-restore")
+            .arguments(Role.COORDINATOR, "--acknowledge=store")
+            .nodes(1)
+            .start()) {
+      Path archive = fresh.dir().resolve("store").resolve("archive");
+      Files.createSymbolicLink(archive, archive);
+      assertThat(cli(fresh).fails("restore", backup)).contains("is restored, but keep it");
+
+      Files.delete(archive);
+      Eventually.holds(() -> new Http(fresh.url()).post(SHOP + "/search", "{}").ok());
+    }
+  }
+
+  private static Cli cli(LocalCluster cluster) {
+    return new Cli(
+        List.of(
+            "--coordinators=" + cluster.process("c1").address(),
+            "--store=" + cluster.dir().resolve("store")));
+  }
+
   private static void setStoreFaults(LocalCluster cluster, FaultPlan plan) {
     for (LocalProcess process : cluster.processes()) {
       process.setFaults(plan);

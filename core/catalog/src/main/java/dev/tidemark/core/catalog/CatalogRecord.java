@@ -289,11 +289,14 @@ public sealed interface CatalogRecord {
   /**
    * Lays on a draft's rows the changes since the fork, its collection's deleted rows' revisions, or
    * both.
+   *
+   * @param allRevisions whether no revision is left behind, as from feature level 3
    */
   record Carried(
       String collection,
       boolean tombstones,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutEntries)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutEntries,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allRevisions)
       implements OfChangesSinceFork {}
 
   /**

@@ -180,9 +180,17 @@ public class SinceForkEdit {
         record.withoutEntries() ? List.of() : sinceFork().notCarried(),
         old == null
             ? new ChangesSinceFork.Overlay(
-                savedRowsOf(before), sinceFork().carried(), tombstones, taken)
+                savedRowsOf(before),
+                sinceFork().carried(),
+                tombstones,
+                taken,
+                record.allRevisions())
             : new ChangesSinceFork.Overlay(
-                old.beneath(), old.carried(), old.tombstones() || tombstones, old.taken()),
+                old.beneath(),
+                old.carried(),
+                old.tombstones() || tombstones,
+                old.taken(),
+                old.allRevisions()),
         age);
   }
 

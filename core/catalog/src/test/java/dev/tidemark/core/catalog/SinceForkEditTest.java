@@ -51,7 +51,7 @@ class SinceForkEditTest {
     catalog.replay(new CatalogRecord.Followed(DRAFT, Map.of(), false));
     save("shop", 1);
     catalog.replay(new CatalogRecord.Followed(DRAFT, Map.of(), true));
-    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false));
+    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false, false));
     return catalog.collection(DRAFT).orElseThrow().sealsBehindNext().stream()
         .map(Waiting.Seal::transfer)
         .filter(Objects::nonNull)
@@ -75,7 +75,7 @@ class SinceForkEditTest {
     save("shop/new", 0);
     save("shop", new Content(ShardSet.of(0), 1, 1, rows, List.of(), 0, true, List.of(), null));
     catalog.replay(new CatalogRecord.Followed("shop/new", Map.of(), false));
-    catalog.replay(new CatalogRecord.Carried("shop/new", false, false));
+    catalog.replay(new CatalogRecord.Carried("shop/new", false, false, false));
 
     Waiting.Seal delete = catalog.collection("shop/new").orElseThrow().sealsBehindNext().getLast();
     assertThat(delete.needsConverting()).isEqualTo(!says);
@@ -109,7 +109,7 @@ class SinceForkEditTest {
     }
     save("shop", 1);
     catalog.replay(new CatalogRecord.Followed(DRAFT, Map.of(), false));
-    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false));
+    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false, false));
 
     Waiting.Seal edit = catalog.collection(DRAFT).orElseThrow().sealsBehindNext().getLast();
     assertThat(edit.needsConverting()).isEqualTo(converted);
@@ -129,7 +129,7 @@ class SinceForkEditTest {
       save("shop", 1);
       catalog.replay(new CatalogRecord.Followed(DRAFT, Map.of(), true));
     }
-    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false));
+    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false, false));
 
     List<Waiting.Seal> seals = catalog.collection(DRAFT).orElseThrow().sealsBehindNext();
     assertThat(seals.stream().mapToInt(seal -> seal.segments().size()).sum()).isEqualTo(601);
@@ -145,7 +145,7 @@ class SinceForkEditTest {
     save("shop", 1);
     catalog.replay(new CatalogRecord.Followed("shop/new", Map.of(), true));
     if (!follow) {
-      catalog.replay(new CatalogRecord.Carried("shop/new", false, false));
+      catalog.replay(new CatalogRecord.Carried("shop/new", false, false, false));
     }
     assertThat(catalog.collection("shop/new").orElseThrow().sealsBehindNext().getLast().transfer())
         .hasFieldOrPropertyWithValue("kind", Transfer.Kind.CARRIED);

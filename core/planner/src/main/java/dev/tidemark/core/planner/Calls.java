@@ -477,7 +477,7 @@ final class Calls {
       case Call.ReportUsage c -> count(c);
       case Call.WhichStore c -> store(c.proposed());
       case Call.Restamp c -> restamp(c);
-      case Call.Upgrade c -> Upgrades.raise(planner, drafts.carryOver(), c.level());
+      case Call.Upgrade c -> Upgrades.raise(planner, c.level());
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.NoteReplaced c -> membership.noteReplaced(c.groups());
       case Call.ReportCell c -> membership.report(c);

@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.planner.draft.CarryOver;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.UpgradeStatus;
@@ -34,10 +33,7 @@ final class Upgrades {
    * The level ends its log entry. Beside a record of the new level, a member on the old release
    * could not read it, and would stop without naming the cause ({@code UpgradeEntryTest}).
    */
-  static UpgradeStatus raise(PlannerState planner, CarryOver carryOver, int level) {
-    if (planner.catalog().level() < FeatureLevels.THIRD && level >= FeatureLevels.THIRD) {
-      carryOver.liftRevisions();
-    }
+  static UpgradeStatus raise(PlannerState planner, int level) {
     if (record(planner, level)) {
       planner.output().endBatch();
     }

@@ -76,7 +76,7 @@ class OlderDraftsTest {
     old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DATE), false, false));
     deleteByFilter(20);
     if (triedBefore) {
-      old.log(new CatalogRecord.Carried(DRAFT, true, false));
+      old.log(new CatalogRecord.Carried(DRAFT, true, false, false));
     }
     assertThat(jobsOfPublish(old.upgrade()))
         .containsExactly(Transfer.Kind.TOMBSTONES, Transfer.Kind.REPLAYED);
@@ -90,7 +90,7 @@ class OlderDraftsTest {
     old.log(new CatalogRecord.Created(spec("shop", 1, FieldType.LONG)));
     old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DOUBLE), false, true));
     deleteByFilter(1);
-    old.log(new CatalogRecord.Carried(DRAFT, triedBefore, false));
+    old.log(new CatalogRecord.Carried(DRAFT, triedBefore, false, false));
     Rig rig = old.upgrade();
 
     assertThat(jobsOfPublish(rig)).containsExactly(Transfer.Kind.REPLAYED);
@@ -103,7 +103,7 @@ class OlderDraftsTest {
   void aCopyTakesTheOutcomeOfEachDeleteAndNotItsLines() {
     old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DATE), true, false));
     deleteByFilter(2);
-    old.log(new CatalogRecord.Carried(DRAFT, false, false));
+    old.log(new CatalogRecord.Carried(DRAFT, false, false, false));
     assertThat(jobsOfPublish(old.upgrade()))
         .containsExactly(Transfer.Kind.CARRIED, Transfer.Kind.CARRIED);
   }

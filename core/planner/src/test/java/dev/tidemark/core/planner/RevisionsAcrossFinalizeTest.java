@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.FeatureLevels;
@@ -18,8 +19,8 @@ import org.junit.jupiter.api.Test;
 class RevisionsAcrossFinalizeTest {
   private static final String DRAFT = "shop/next";
 
-  private final Rig rig = new Rig(unfinalized());
-  private final FakeWorker worker = new FakeWorker(rig);
+  private Rig rig = new Rig(unfinalized());
+  private FakeWorker worker = new FakeWorker(rig);
 
   private static Catalog unfinalized() {
     var log = new Catalog();
@@ -40,8 +41,33 @@ class RevisionsAcrossFinalizeTest {
   void thoseOfTheOldLevelAreLaidOnAgain() {
     assertThat(jobsOfPublish("before")).containsExactly(Job.Carry.Kind.TOMBSTONES);
     rig.call(new Call.Upgrade(FeatureLevels.THIRD));
-    assertThat(hasAnythingOnTop()).isFalse();
     assertThat(jobsOfPublish("after")).containsExactly(Job.Carry.Kind.REVISIONS);
+  }
+
+  @Test
+  void soAreThoseOfAnOlderBackup() {
+    assertThat(jobsOfPublish("before")).containsExactly(Job.Carry.Kind.TOMBSTONES);
+    var fresh = new Rig();
+    fresh.addNodes(1, 100 * MB);
+    rig = new Rig(new Catalog(Restore.into(fresh.log.image(), rig.log.image(), 1_000_000)));
+    rig.addNodes(1, 100 * MB);
+    worker = new FakeWorker(rig);
+    worker.work(5_000, Job.Convert.class); // The backup's own job, which may have been done.
+    assertThat(jobsOfPublish("after")).containsExactly(Job.Carry.Kind.REVISIONS);
+  }
+
+  /** Carried at the old level, a patch leaves no revision where the draft lacks its row. */
+  @Test
+  void aFollowingDraftsPatchesAreCarriedAgain() {
+    rig.create("feed", 1, 1);
+    offer(new Call.CreateDraft("feed", "feed/next", null, false, true), "follow");
+    rig.call(rig.submit("feed", rig.patches("feed", 10)));
+    assertThat(worker.work(5_000, Job.Convert.class)).hasSize(1);
+    rig.call(new Call.Upgrade(FeatureLevels.THIRD));
+    offer(new Call.Publish("feed", "feed/next", null, 0.0, false, true), "publish");
+    assertThat(worker.work(5_000, Job.Convert.class))
+        .map(job -> Objects.requireNonNull(job.carry()).kind())
+        .containsExactly(Job.Carry.Kind.OUTCOMES);
   }
 
   @Test
@@ -49,11 +75,7 @@ class RevisionsAcrossFinalizeTest {
     rig.call(new Call.Upgrade(FeatureLevels.THIRD));
     assertThat(jobsOfPublish("after")).containsExactly(Job.Carry.Kind.REVISIONS);
     rig.call(new Call.Upgrade(FeatureLevels.THIRD));
-    assertThat(hasAnythingOnTop()).isTrue();
-  }
-
-  private boolean hasAnythingOnTop() {
-    return rig.state(DRAFT).sinceFork().orElseThrow().overlay() != null;
+    assertThat(jobsOfPublish("again")).isEmpty();
   }
 
   private List<Job.Carry.Kind> jobsOfPublish(String key) {

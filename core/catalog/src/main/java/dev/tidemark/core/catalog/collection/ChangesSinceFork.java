@@ -87,12 +87,15 @@ public record ChangesSinceFork(
    * @param tombstones whether the revisions that the collection had at the start are laid on too
    * @param taken the {@link ChangesSinceFork#taken} then, if the definitions that the draft has
    *     taken over since are lifted off too. One that follows keeps them.
+   * @param allRevisions false if it was begun below feature level 3, which carries only the
+   *     revisions of deletes and of rows that the draft gets
    */
   public record Overlay(
       SavedRows beneath,
       long carried,
       boolean tombstones,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CollectionSpec taken) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CollectionSpec taken,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allRevisions) {}
 
   public static ChangesSinceFork from(SavedRows start, boolean inFormat4, long began) {
     return new ChangesSinceFork(

@@ -100,7 +100,8 @@ final class SegmentRenumbering {
     return draft.with(
         sinceFork.carriedThrough(
             sinceFork.carried(),
-            new ChangesSinceFork.Overlay(beneath, old.carried(), old.tombstones(), old.taken())));
+            new ChangesSinceFork.Overlay(
+                beneath, old.carried(), old.tombstones(), old.taken(), old.allRevisions())));
   }
 
   private Waiting change(Waiting change) {

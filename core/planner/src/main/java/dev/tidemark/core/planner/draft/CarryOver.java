@@ -16,6 +16,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.TidemarkException;
@@ -274,7 +275,8 @@ public final class CarryOver {
       its.forgets = true;
       its.bulk = UNKNOWN;
       lift(draft);
-    } else if ((discards && hasDefinitionsOnTop(draft))
+    } else if (hasOutdatedTop(draft)
+        || (discards && hasDefinitionsOnTop(draft))
         || (its.forgets && hasRevisionsOnTop(draft.state()))
         || ((discards || lacksRevisions(draft.state(), its))
             && draft.state().sinceFork().filter(ChangesSinceFork::hasEntriesOnTop).isPresent())) {
@@ -353,7 +355,7 @@ public final class CarryOver {
         // The publish may hold writers back now. It is not saved while that replay waits.
         return its != null && its.bulk != UNKNOWN;
       }
-      runtime.replicas().record(new CatalogRecord.Carried(runtime.name(), tombstones, discards));
+      layOn(runtime, tombstones, discards);
       runtime.replicas().wake();
     }
     if (its != null && its.bulk == UNKNOWN) {
@@ -391,15 +393,30 @@ public final class CarryOver {
         .isPresent();
   }
 
+  private void layOn(CollectionRuntime draft, boolean tombstones, boolean withoutEntries) {
+    draft
+        .replicas()
+        .record(
+            new CatalogRecord.Carried(
+                draft.name(), tombstones, withoutEntries, carriesAllRevisions(draft)));
+  }
+
+  private boolean carriesAllRevisions(CollectionRuntime draft) {
+    return planner.catalog().level() >= FeatureLevels.THIRD && !draft.state().spec().opaque();
+  }
+
   /**
-   * Below feature level 3, a refused publish leaves only deleted rows' revisions on its draft. The
-   * next would take those for all of them ({@code RevisionsAcrossFinalizeTest}).
+   * Whether what lies on top left revisions behind that would now be carried. The level may have
+   * risen since, or the draft be from a backup ({@code RevisionsAcrossFinalizeTest}).
    */
-  public void liftRevisions() {
-    runtimes.all().stream()
-        .filter(each -> hasRevisionsOnTop(each.state()))
-        .toList()
-        .forEach(this::writing);
+  private boolean hasOutdatedTop(CollectionRuntime draft) {
+    return carriesAllRevisions(draft)
+        && draft
+            .state()
+            .sinceFork()
+            .map(ChangesSinceFork::overlay)
+            .filter(top -> !top.allRevisions())
+            .isPresent();
   }
 
   void lift(CollectionRuntime draft) {
@@ -426,7 +443,7 @@ public final class CarryOver {
       if (draft.jobs().conversions().oldest().isPresent()) {
         return false;
       }
-      replicas.record(new CatalogRecord.Carried(draft.name(), false, true));
+      layOn(draft, false, true);
     }
     CollectionSpec had = draft.state().newestSpec();
     CollectionSpec own = had;
