@@ -26,6 +26,7 @@ The first change of a release that needs it raises `SUPPORTED.highest`, and name
 | A method or a topic | Call it only from the level on, unless its caller can do without. The old release refuses the one and ignores the other. |
 | A new meaning for a record | Branch on `catalog.level()` in the replay, never on the release. |
 | An object format | Read it always, and write it from the level on. An outside pipeline needs the level in its build rules. |
+| Anything of a tail | No gate, as long as nothing is sent or logged for a collection without one. See [the paused upgrade](paused-small-writes.md). |
 | A key of the HTTP API that needs any of these | Refuse it below the level, and name `tidemark upgrade finalize`. |
 
 The planner and the replay ask `Catalog.level()`, and nodes and workers `Wire.level()`. Two nodes learn of a level at different moments, so what must be alike on all copies, such as a charge or a ranking, has to be named by the version and not read from the wire.

@@ -57,14 +57,15 @@ class LongRowsTest extends ChangesSinceForkTest {
     assertThat(inDraft()).isEqualTo(all(shelf.slice())).isNotEqualTo(whole);
   }
 
-  /** A copy of release 0.6.0 drops the patch, so all must until the upgrade is finalized. */
+  /** A copy of release 0.6.0 dropped the patch, so one that it saved must stay dropped. */
   @ParameterizedTest
   @ValueSource(ints = {FeatureLevels.SECOND, FeatureLevels.THIRD})
   void aSmallWriteKeepsTheRuleOfItsLevelInACheckpointAndAFlush(int level) throws IOException {
     write(ROW);
     byte[] body = PATCH.replace('\'', '"').getBytes(UTF_8);
-    List<ShardLines> lines =
-        ShardLines.atLevel(level, TailRows.check(shelf.engine, shelf.spec(), body));
+    ShardLines now = TailRows.check(shelf.engine, shelf.spec(), body).getFirst();
+    var earlier = new ShardLines(now.shard(), now.bytes(), 1, 0, now.edits(), now.patches());
+    List<ShardLines> lines = List.of(level == FeatureLevels.THIRD ? now : earlier);
     Piece cut = TailCut.of(1, 99, List.of(new TailEntry(shelf.lastNumber() + 1, 0, 0, 0, lines)));
 
     List<BuiltSegment> flushed = shelf.builder().flush(TailCut.entries(cut.segment()));

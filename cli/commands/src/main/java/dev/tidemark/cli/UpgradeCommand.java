@@ -1,15 +1,42 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.client.TailFlush;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.status.UpgradeStatus;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "upgrade",
-    description = "Follow a rolling upgrade, and make it final.",
-    subcommands = {UpgradeCommand.Status.class, UpgradeCommand.Finalize.class})
+    description = "Prepare a rolling upgrade, follow it, and make it final.",
+    subcommands = {
+      UpgradeCommand.Flush.class,
+      UpgradeCommand.Status.class,
+      UpgradeCommand.Finalize.class
+    })
 final class UpgradeCommand {
+  @Command(
+      name = "flush",
+      description = "Put every small write into a segment, and check that the feeds are paused.")
+  static final class Flush extends ClientCommand {
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description = "How long to wait for each collection. Default: 600.")
+    int waitSeconds = 600;
+
+    @Override
+    void run(TidemarkClient client) throws InterruptedException {
+      new TailFlush(client.admin(), Duration.ofSeconds(waitSeconds)).run();
+      output.result(
+          Map.of("flushed", true),
+          () -> "Every small write is in a segment. Keep the feeds paused.");
+    }
+  }
+
   @Command(name = "status", description = "Show the feature level, and what each process supports.")
   static final class Status extends ClientCommand {
     @Override
@@ -43,7 +70,7 @@ final class UpgradeCommand {
       return now + ", the newest that its processes support.";
     }
     return status.waitingFor().isEmpty()
-        ? "%s. Every process supports %d: run 'tidemark upgrade finalize' once you will not go back."
+        ? "%s. Every process supports %d: run 'tidemark upgrade finalize' once you will not go back. Small writes wait for that."
             .formatted(now, status.newestLevel())
         : "%s. Level %d waits for %s."
             .formatted(now, status.newestLevel(), String.join(", ", status.waitingFor()));

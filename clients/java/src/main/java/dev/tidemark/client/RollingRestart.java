@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
@@ -76,6 +77,7 @@ public final class RollingRestart {
   private final Restarter restarter;
   private final Duration patience;
   private final Consumer<String> progress;
+  private final TailFlush tails;
 
   /** {@code patience} is for each step, and {@code progress} is told of them in words. */
   public RollingRestart(
@@ -84,6 +86,7 @@ public final class RollingRestart {
     this.restarter = restarter;
     this.patience = patience;
     this.progress = progress;
+    tails = new TailFlush(admin, patience);
   }
 
   /**
@@ -128,12 +131,30 @@ public final class RollingRestart {
     }
     while (!left.isEmpty()) {
       List<Server> step = nextStep(left, all);
+      if (mayMixTails(all, release)) {
+        tails.run();
+      }
       progress.accept("Restarting " + names(step) + ".");
       restart(step, before, release);
       left.removeAll(step);
       done.addAll(step);
     }
     return done;
+  }
+
+  /**
+   * Whether a coordinator of 0.6.0 could leave a tail to a later release, which would stop. A
+   * restart onto 0.6.0 needs no flush, and is the cure for that stop.
+   */
+  private boolean mayMixTails(List<Server> all, @Nullable String release) {
+    List<Member> old =
+        processes().values().stream()
+            .filter(each -> each.levels() != null && each.levels().highest() < FeatureLevels.THIRD)
+            .toList();
+    return old.stream().noneMatch(each -> Objects.equals(release, each.release()))
+        && all.stream()
+            .filter(server -> server.role() == Role.COORDINATOR)
+            .anyMatch(server -> old.stream().anyMatch(each -> each.id().equals(server.name())));
   }
 
   /** In the order in which they are restarted. */

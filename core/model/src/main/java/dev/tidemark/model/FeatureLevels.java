@@ -18,6 +18,13 @@ public record FeatureLevels(int lowest, int highest) {
   /** Of this release. One that adds a level also supports the highest of the release before. */
   public static final FeatureLevels SUPPORTED = new FeatureLevels(SECOND, THIRD);
 
+  /** The refusal of a small write below {@link #THIRD}, where releases share no form of a tail. */
+  public static TidemarkException smallWritesPaused() {
+    return new TidemarkException(
+        ErrorCode.BACKLOG,
+        "small writes are paused during this upgrade. Once every process runs the new release, run 'tidemark upgrade finalize', and send them again");
+  }
+
   public boolean contains(int level) {
     return lowest <= level && level <= highest;
   }

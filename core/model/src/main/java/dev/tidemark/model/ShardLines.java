@@ -2,7 +2,6 @@ package dev.tidemark.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The lines that one small write has for one shard, checked and in their order.
@@ -12,8 +11,8 @@ import java.util.List;
  * @param edits those with a revision or a condition, and the patches
  * @param patches those from which a copy may have to build a whole row, which no column patch is
  * @param excess how much more than {@link #MOST_PER_BYTE} allows a copy may take for them
- * @param unlimitedRows whether it has patches, and they apply however long their rows become. It
- *     needs feature level 3.
+ * @param unlimitedRows whether it has patches, and they apply however long their rows become. Those
+ *     that 0.6.0 saved do not.
  */
 @SuppressWarnings("ArrayRecordComponent") // It compares its bytes itself.
 public record ShardLines(
@@ -30,15 +29,6 @@ public record ShardLines(
 
   public ShardLines(int shard, byte[] bytes, int rows, int deletes, int edits, int patches) {
     this(shard, bytes, rows, deletes, edits, patches, 0, false);
-  }
-
-  /** The same lines as they are saved at a feature level. */
-  public static List<ShardLines> atLevel(int level, List<ShardLines> all) {
-    return level >= FeatureLevels.THIRD ? all : all.stream().map(ShardLines::limited).toList();
-  }
-
-  private ShardLines limited() {
-    return new ShardLines(shard, bytes, rows, deletes, edits, patches, excess, false);
   }
 
   /** The length of its longest line. */

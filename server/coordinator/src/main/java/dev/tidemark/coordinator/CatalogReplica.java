@@ -20,6 +20,7 @@ import dev.tidemark.wire.Health;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -40,6 +41,8 @@ final class CatalogReplica implements ReplicatedState {
 
   private Catalog catalog = new Catalog();
   private volatile int committedLevel = FeatureLevels.FIRST;
+
+  private volatile boolean hasOldTails;
 
   /** Whether the upgrader has found nothing to convert since the catalog was read or replaced. */
   private volatile boolean isConverted;
@@ -81,11 +84,12 @@ final class CatalogReplica implements ReplicatedState {
 
   /** What a leader must log before it plans, if the catalog has anything of an earlier release. */
   Optional<byte[]> conversion(long nowMs) {
-    if (isConverted) {
+    if (isConverted && !hasOldTails) {
       return Optional.empty();
     }
     synchronized (this) {
       Optional<RecordBatch> batch = Upgrader.conversion(catalog);
+      batch = batch.or(() -> Upgrader.takingTails(catalog));
       isConverted = batch.isEmpty();
       return batch.map(it -> Format.encode(new LogEntry.Planned(it, nowMs)));
     }
@@ -183,11 +187,21 @@ final class CatalogReplica implements ReplicatedState {
               .formatted(catalog.level(), Health.RELEASE, FeatureLevels.SUPPORTED));
     }
     committedLevel = catalog.level();
+    hasOldTails = Upgrader.hasOldTails(catalog);
     levelWatcher.accept(catalog.level());
   }
 
   synchronized int level() {
     return catalog.level();
+  }
+
+  /** As {@link Upgrader#hasOldTails}. It never waits. */
+  boolean hasOldTails() {
+    return hasOldTails;
+  }
+
+  synchronized List<String> nodeIds() {
+    return catalog.nodes().stream().map(node -> node.info().id()).toList();
   }
 
   private void announceCells() {

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tidemark.coordinator.archive.ArchiveService;
 import dev.tidemark.coordinator.archive.Archiver;
 import dev.tidemark.coordinator.archive.FormerTenant;
@@ -34,6 +36,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -46,6 +49,7 @@ import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Reach;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
@@ -60,6 +64,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,6 +114,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final ArchiveService archive;
   private final ArchiveCatchUp catchUp;
   private final AwaitedRestore awaitedRestore;
+  private final OldTails oldTails;
   private final CallRouter router;
 
   private final Closer parts = new Closer();
@@ -186,6 +192,15 @@ public final class CoordinatorProcess implements AutoCloseable {
                 this::goOnAsOld);
         awaitedRestore = new AwaitedRestore(replica, peers, archive.formerTenant());
         wire.health().warn(catchUp::warning);
+        oldTails =
+            new OldTails(
+                () -> log.isPastItsStart() && replica.hasOldTails(),
+                peers::releases,
+                this::expectedProcesses,
+                wire::nowMs);
+        var _ =
+            Periodic.schedule(
+                wire.eventLoop(), this::stopBesideOldTails, 0, Timing.TICK_MS, MILLISECONDS);
         router =
             new CallRouter(
                 inbox,
@@ -327,6 +342,15 @@ public final class CoordinatorProcess implements AutoCloseable {
             former.level().thenApply(stored -> stored.isPresent() ? stored : common),
             former.sighting())
         : FirstLevel.Look.ended(common);
+  }
+
+  private List<String> expectedProcesses() {
+    return Stream.concat(roster.others().stream().map(Member::id), replica.nodeIds().stream())
+        .toList();
+  }
+
+  private void stopBesideOldTails() {
+    oldTails.conflict().filter(_ -> !failed).ifPresent(why -> fail(new IOException(why)));
   }
 
   private boolean hasStore() {
@@ -591,6 +615,8 @@ public final class CoordinatorProcess implements AutoCloseable {
         breaking = log.append(replica.forcing(owed));
       } else if (awaitedRestore.owesSkip()) {
         breaking = skip();
+      } else if (replica.hasOldTails() && (failed || !oldTails.mayBeTaken())) {
+        return 0;
       } else {
         Optional<byte[]> conversion = replica.conversion(System.currentTimeMillis());
         if (conversion.isEmpty()) {

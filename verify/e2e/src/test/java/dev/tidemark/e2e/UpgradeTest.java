@@ -16,6 +16,7 @@ import dev.tidemark.local.Trees;
 import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.CheckpointList;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,12 +125,13 @@ class UpgradeTest {
    */
   @ParameterizedTest
   @CsvSource({
-    "format-4, first second",
-    "format-5, first",
-    "format-5-of-0.6.0, first second",
-    "format-6, first second third"
+    "format-4, first second, false",
+    "format-5, first, true",
+    "format-5-of-0.6.0, first second, true",
+    "format-6, first second third, true"
   })
-  void aClusterStartsOnItsOwnDiskAndStore(String sample, String names) throws IOException {
+  void aClusterStartsOnItsOwnDiskAndStore(String sample, String names, boolean hasTails)
+      throws IOException {
     Path dir = Clusters.emptyDir("upgraded-" + sample);
     Trees.copy(SAMPLES.resolve(sample), dir);
     String address = "127.0.0.1:" + Ports.next(Set.of());
@@ -142,8 +144,18 @@ class UpgradeTest {
             start(dir, "worker", Ports.next(Set.of()), group, store, "--port=0"),
             start(dir, "node", http, group, store, "--port=0", "--memory=64m"));
     try (TidemarkClient client = TidemarkClient.connect("http://127.0.0.1:" + http)) {
+      Eventually.holds(() -> rows(client, "first", 0));
+      assertThat(client.admin().upgradeStatus().level())
+          .isEqualTo(hasTails ? FeatureLevels.THIRD : FeatureLevels.SECOND);
+      if (!hasTails) {
+        assertThat(
+                new Http(URI.create("http://127.0.0.1:" + http))
+                    .post("/v1/collections/first/rows", "{\"id\":\"x\"}")
+                    .body())
+            .contains("tidemark upgrade finalize");
+        Eventually.holds(() -> client.admin().finalizeUpgrade());
+      }
       checkShops(client, names);
-      assertThat(client.admin().upgradeStatus().level()).isEqualTo(FeatureLevels.SECOND);
     } finally {
       processes.forEach(Process::destroyForcibly);
     }

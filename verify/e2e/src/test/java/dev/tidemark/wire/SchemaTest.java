@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,9 @@ import org.junit.jupiter.api.Test;
 class SchemaTest {
   private static final Path FILE = Path.of("../../server/runtime/wire/schema.txt");
   private static final String SEPARATOR = "; ";
+
+  /** No two releases exchange these, since an upgrade begins with every tail flushed. */
+  private static final Pattern OF_TAILS = Pattern.compile("\\bTail(News|Progress)\\b");
 
   /** The components, subtypes or constants of each type, and the types of each method or topic. */
   private final Map<String, List<String>> described = new TreeMap<>();
@@ -58,13 +62,20 @@ class SchemaTest {
             String name = line.substring(0, line.indexOf(" ("));
             String parts = line.substring(name.length() + 2, line.length() - 1);
             List<String> now = described.getOrDefault(name, List.of());
+            if (OF_TAILS.matcher(name).find()) {
+              continue;
+            }
             if (name.startsWith("choice")) {
               softly.assertThat(now).as(name).contains(parts.split(SEPARATOR));
             } else if (!parts.isEmpty()) {
-              softly.assertThat(now).as(name).startsWith(parts.split(SEPARATOR));
+              softly.assertThat(now).as(name).startsWith(beforeUnexchanged(parts.split(SEPARATOR)));
             }
           }
         });
+  }
+
+  private static String[] beforeUnexchanged(String[] parts) {
+    return Stream.of(parts).takeWhile(OF_TAILS.asPredicate().negate()).toArray(String[]::new);
   }
 
   private void describeWhatIsEncodedBy(JavaClass type) throws IllegalAccessException {

@@ -12,6 +12,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.TidemarkException;
@@ -25,6 +26,9 @@ import java.util.Optional;
 record Appends(PlannerState planner, Credit credit, Tails tails, Drafts drafts, Jobs jobs) {
 
   Call.Saved append(CollectionRuntime runtime, Call.Append call) {
+    if (planner.catalog().level() < FeatureLevels.THIRD) {
+      throw FeatureLevels.smallWritesPaused();
+    }
     return runtime.gate().notingBacklog(() -> save(runtime, call));
   }
 

@@ -17,6 +17,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.function.Function;
@@ -151,6 +152,10 @@ record CollectionRestores(
       throw conflict(
           "the collection is of feature level %d, and this cluster is at %d: upgrade it, and finalize"
               .formatted(saved.level(), catalog.level()));
+    }
+    if (!saved.state().tail().isEmpty() && catalog.level() < FeatureLevels.THIRD) {
+      throw conflict(
+          "the collection has small writes that are in no segment, which this release serves only after 'tidemark upgrade finalize'");
     }
     long tail = saved.state().tail().log().heapBytes();
     long lack = catalog.tailBytesWithCopies() + tail - planner.settings().tailBytes();

@@ -95,7 +95,13 @@ public sealed interface FromPeer {
   /**
    * What has changed in a node's tails. It takes a place in the sequence of its {@link Report}s.
    */
-  record TailReport(Session session, long sequence, List<TailProgress> tails) implements FromPeer {}
+  record TailReport(
+      Session session, long sequence, @Nullable Unread oldTails, List<TailProgress> tails)
+      implements FromPeer {
+    public TailReport(Session session, long sequence, List<TailProgress> tails) {
+      this(session, sequence, null, tails);
+    }
+  }
 
   /**
    * A worker's heartbeat.

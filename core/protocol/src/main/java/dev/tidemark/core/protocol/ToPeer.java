@@ -38,6 +38,8 @@ public sealed interface ToPeer {
    * @param released collections of which the node should now hold nothing
    * @param restore objects that the store has lost, for the node to put back
    * @param directory news of the cluster, if there is any
+   * @param oldTails what a leader of 0.6.0 says of tails. To that leader this copy then lags, until
+   *     the tail is flushed.
    * @param stayUnready whether a node that is starting must not say yet that it is ready
    */
   record Command(
@@ -47,9 +49,22 @@ public sealed interface ToPeer {
       List<String> released,
       List<StoredObject> restore,
       @Nullable DirectoryUpdate directory,
-      List<TailNews> tails,
-      boolean stayUnready)
+      @Nullable Unread oldTails,
+      boolean stayUnready,
+      List<TailNews> tails)
       implements ToPeer {
+    public Command(
+        Session session,
+        long sequence,
+        List<Assignment> assignments,
+        List<String> released,
+        List<StoredObject> restore,
+        @Nullable DirectoryUpdate directory,
+        List<TailNews> tails,
+        boolean stayUnready) {
+      this(session, sequence, assignments, released, restore, directory, null, stayUnready, tails);
+    }
+
     /** One that lets its node be ready. */
     public Command(
         Session session,

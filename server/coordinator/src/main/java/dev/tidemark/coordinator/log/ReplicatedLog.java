@@ -38,6 +38,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -102,6 +103,7 @@ public final class ReplicatedLog implements Closeable {
   private final HandOver handOver;
   private final Transport transport;
   private final List<Thread> loops = new ArrayList<>();
+  private final AtomicLong endAtGate = new AtomicLong(Long.MAX_VALUE);
   private volatile boolean closed;
 
   /**
@@ -364,6 +366,19 @@ public final class ReplicatedLog implements Closeable {
         && auditor.isAgreed()
         && division.getInfo().getLeaderId() != null
         && attendance.vouchesForAll();
+  }
+
+  /**
+   * Whether it has applied all that was committed before it started. Until then its replica may be
+   * as the group left it long ago.
+   */
+  public boolean isPastItsStart() {
+    if (!gate.isOpen()) {
+      return false;
+    }
+    // Entries that it had at the gate may since have given way to a shorter log.
+    long end = endAtGate.accumulateAndGet(division.getRaftLog().getNextIndex() - 1, Math::min);
+    return machine.appliedIndex() >= end;
   }
 
   /** Whether it still has many entries to apply, as after a start. */

@@ -6,6 +6,7 @@ import dev.tidemark.core.write.TailWriter;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.tail.TailRows;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.Stage;
@@ -15,6 +16,7 @@ import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.TraceNotes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -50,17 +52,43 @@ public final class SmallWrites {
       String collection, String key, Lines rows, WriteToken token) {
     var identity =
         new Call.Write(key, rows.digest(), token, rows.source(), rows.matched(), rows.findsRows());
+    var write = new Call.Admit(collection, identity, rows.body().length);
     var steps = new Steps(rows.body());
-    writer.append(
-        new Call.Admit(collection, identity, rows.body().length),
-        steps,
-        new Outcome<>(
+    var outcome =
+        new Outcome<Call.Saved>(
             saved -> {
               traces.relayed(steps.note(collection, saved, rows.receiveMicros()));
               steps.result.complete(saved);
             },
-            steps.result::completeExceptionally));
+            steps.result::completeExceptionally);
+    if (isPaused()) {
+      askThenAppend(write, steps, outcome);
+    } else {
+      writer.append(write, steps, outcome);
+    }
     return steps.result;
+  }
+
+  private boolean isPaused() {
+    return level.getAsInt() < FeatureLevels.THIRD;
+  }
+
+  /**
+   * The leader's answer brings the present level, which this node may not have heard yet. It also
+   * says whether the write was saved before the pause.
+   */
+  private void askThenAppend(Call.Admit write, Steps steps, Outcome<Call.Saved> outcome) {
+    Consumer<Call.Admitted> answered =
+        admitted -> {
+          if (admitted.saved() != null) {
+            outcome.done().accept(admitted.saved());
+          } else if (isPaused()) {
+            outcome.refused().accept(FeatureLevels.smallWritesPaused());
+          } else {
+            writer.append(write, steps, outcome);
+          }
+        };
+    steps.call(write, new Outcome<>(answered, outcome.refused()));
   }
 
   private final class Steps implements TailWriter.Io {
@@ -105,8 +133,7 @@ public final class SmallWrites {
     @Override
     public void check(CollectionSpec spec, Outcome<List<ShardLines>> outcome) {
       knownAt = TraceNotes.nowMicros();
-      Supplier<List<ShardLines>> check =
-          () -> ShardLines.atLevel(level.getAsInt(), TailRows.check(engine, spec, body));
+      Supplier<List<ShardLines>> check = () -> TailRows.check(engine, spec, body);
       Outcomes.report(
           () ->
               body.length > LIGHT_BYTES

@@ -39,8 +39,10 @@ record OldReplay(Catalog catalog, int format) {
       inFormat4(record);
     } else if (catalog.level() == FeatureLevels.FIRST) {
       atLevel1(record);
-    } else {
+    } else if (catalog.level() == FeatureLevels.SECOND) {
       atLevel2(record);
+    } else {
+      catalog.replay(record); // It was planned just after the level rose, and encoded before.
     }
   }
 

@@ -62,6 +62,23 @@ public final class Upgrader {
         : Optional.of(new RecordBatch(catalog.position(), records));
   }
 
+  /** Whether it has small writes of an earlier release, which no planner may see at this level. */
+  public static boolean hasOldTails(Catalog catalog) {
+    return catalog.level() < FeatureLevels.THIRD && catalog.tails() > 0;
+  }
+
+  /**
+   * What a leader logs after the {@link #conversion}, once no process of an earlier release runs.
+   * Old tails stay as they are, but only level 3 has the messages and records that serve them. So
+   * this ends the way back.
+   */
+  public static Optional<RecordBatch> takingTails(Catalog catalog) {
+    List<CatalogRecord> records = List.of(new CatalogRecord.LevelRaised(FeatureLevels.THIRD));
+    return hasOldTails(catalog)
+        ? Optional.of(new RecordBatch(catalog.position(), records))
+        : Optional.empty();
+  }
+
   /**
    * The same catalog at feature level 2 or above, for a break that must come before the {@link
    * #conversion}. At level 1 a break leaves an own engine's segments their ids, and a pipeline
