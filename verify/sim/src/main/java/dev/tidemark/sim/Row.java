@@ -20,6 +20,9 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
   private static final int DELETE_BYTES = 16;
   private static final int PATCH_BYTES = 50;
 
+  /** The write of a patch that only brings a revision, and so leaves the row's values alone. */
+  private static final long NO_VALUES = Long.MIN_VALUE;
+
   enum Kind {
     PUT,
     DELETE,
@@ -49,7 +52,10 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
     } else if (!takesEffectAfter(before)) {
       return before;
     }
-    long outcome = kind == Kind.PATCH && before != null ? before.digest() + write : write;
+    long outcome = write;
+    if (kind == Kind.PATCH && before != null) {
+      outcome = write == NO_VALUES ? before.write : before.digest() + write;
+    }
     Kind left = delete() ? Kind.DELETE : Kind.PUT;
     return new Row(id, count, left, outcome, Math.max(revision, last), Mark.SETTLED, seal);
   }
@@ -92,7 +98,7 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
     }
     return own == null || own.delete()
         ? List.of(new Row(id, count, Kind.DELETE, write, revision, Mark.SETTLED, 0))
-        : List.of(written(id, own.count, Kind.PATCH, ~write, revision));
+        : List.of(written(id, own.count, Kind.PATCH, NO_VALUES, revision));
   }
 
   boolean delete() {
