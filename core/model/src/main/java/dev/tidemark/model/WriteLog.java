@@ -1,5 +1,6 @@
 package dev.tidemark.model;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -7,16 +8,17 @@ import java.util.List;
  * whoever holds one may read it on any thread.
  *
  * <p>It hides how the lines are kept. Only the methods whose names begin with {@code read} give
- * them, and the rest answer from numbers and sums.
+ * them, and the rest answer from numbers and sums. An entry that is read is a copy, which takes
+ * heap of its own for as long as it is kept.
  */
 public interface WriteLog {
   static WriteLog empty() {
-    return TailEntries.NONE;
+    return PagedLog.EMPTY;
   }
 
   /** It copies nothing if {@code entries} came from {@link #readAll}. */
   static WriteLog of(List<TailEntry> entries) {
-    return entries instanceof TailEntries same ? same : empty().appendAll(entries);
+    return entries instanceof PagedLog same ? same : empty().appendAll(entries);
   }
 
   /**
@@ -34,6 +36,9 @@ public interface WriteLog {
     return longer;
   }
 
+  /** With the entries in what {@link #readBytes} gave. It leaves the buffer as it is. */
+  WriteLog appendBytes(ByteBuffer entries);
+
   /** Without the entries above a length. */
   WriteLog freeze(long length);
 
@@ -48,6 +53,9 @@ public interface WriteLog {
   }
 
   List<TailEntry> readAll();
+
+  /** The entries that {@link #read} would give, as they are kept. It copies nothing. */
+  List<Slice> readBytes(long after, long through);
 
   /** How many entries have a number up to {@code change}. */
   int countThrough(long change);
@@ -91,6 +99,14 @@ public interface WriteLog {
 
   /** The most that so many of its lines can take. */
   long bytesOfLongest(double count);
+
+  /**
+   * Whole entries of one page.
+   *
+   * @param first the number of the first of them
+   * @param bytes the caller may move its position, but must not write to it
+   */
+  record Slice(long first, long last, ByteBuffer bytes) {}
 
   /**
    * The sums over a run of entries.
