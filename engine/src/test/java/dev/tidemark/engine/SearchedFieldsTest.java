@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,69 @@ class SearchedFieldsTest extends ShelfTest {
   void longUniqueKeywordsTakeNoRoomInTheSummary() throws IOException {
     load(2_000, n -> "'title':'pears','brand':'%s%d'".formatted("x".repeat(200), n));
     assertThat(shelf.summary.getFirst().content().charge()).isLessThan(20_000);
+  }
+
+  /**
+   * The collection is like those of {@code bench prices}, whose nodes have little room to spare.
+   */
+  @Test
+  void aSmallCollectionWithLongDescriptionsHasASmallSummary() throws IOException {
+    var random = new Random(1);
+    load(
+        1_600,
+        _ ->
+            "'title':'%s','notes':'%s','brand':'%s'"
+                .formatted(
+                    unevenWords(random, 6, "t"),
+                    unevenWords(random, 80, "note"),
+                    unevenWords(random, 1, "b")));
+    assertThat(shelf.summary.getFirst().content().objects().getFirst().length()).isLessThan(26_000);
+  }
+
+  @Test
+  void aWordThatSeveralFieldsListCountsAsInTheSearchedOne() throws IOException {
+    IntFunction<String> title = n -> n < 5 ? "organic" : n < 100 ? "apples" : "pears";
+    load(400, n -> "'title':'%s'".formatted(title.apply(n)));
+    List<List<Hit>> before = searchTitles();
+
+    load(
+        400,
+        n ->
+            "'title':'%s','notes':'%s','brand':'%s'"
+                .formatted(title.apply(n), n < 50 ? "organic apples" : "pears", "organic"));
+    assertThat(searchTitles()).isEqualTo(before);
+  }
+
+  /** Each of the titles' 2,000 other words is in 40 rows, and they are too many to be listed. */
+  @Test
+  void aWordThatIsNotListedIsNotTakenForTheRarest() throws IOException {
+    load(
+        400,
+        n ->
+            "'title':'%s %s'"
+                .formatted(
+                    n % 10 == 5 || n == 6 ? "pears pears pears" : "some other words",
+                    IntStream.range(0, 200)
+                        .mapToObj(word -> spelt("w", n % 10 * 200 + word))
+                        .collect(Collectors.joining(" "))));
+    // No row has both. Pears are about as rare, and a row has them three times.
+    var request = SearchRequest.builder().query("pears " + spelt("w", 1) + " ").limit(400).build();
+    assertThat(shelf.search(shelf.slice(), request).hits())
+        .map(Hit::id)
+        .containsSubsequence("r5", "r0");
+  }
+
+  private static String unevenWords(Random random, int count, String start) {
+    return random
+        .doubles(count)
+        .mapToObj(share -> spelt(start, (int) Math.pow(10_000, share)))
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String spelt(String start, int number) {
+    var word = new StringBuilder(start);
+    Integer.toString(number).chars().forEach(digit -> word.append((char) ('a' + digit - '0')));
+    return word.toString();
   }
 
   private static String manyWords(int set, int count) {

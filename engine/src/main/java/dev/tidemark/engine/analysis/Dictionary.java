@@ -82,7 +82,8 @@ public interface Dictionary {
     return firstNot(from, to, number -> compare(number, key) < 0);
   }
 
-  private static int firstNot(int from, int to, IntPredicate isBefore) {
+  /** The first number in a range that fails a test, which all before it pass. */
+  static int firstNot(int from, int to, IntPredicate isBefore) {
     int low = from;
     for (int high = to; low < high; ) {
       int middle = (low + high) >>> 1;

@@ -2,6 +2,8 @@ package dev.tidemark.engine.flat;
 
 import static dev.tidemark.engine.InvalidObjectException.require;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import dev.tidemark.api.Json;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.InvalidObjectException;
@@ -16,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,7 @@ final class TermCounts implements Dictionary {
 
   /** Until the first is built, all words are equally rare. */
   static final TermCounts NONE =
-      new TermCounts(ByteBuffer.wrap(write(new Head(0, Map.of()), List.of(), List.of())));
+      new TermCounts(ByteBuffer.wrap(write(new Head(0, Map.of()), new TreeMap<>(), List.of())));
 
   /** The small part, stored as JSON. */
   record Head(long rows, Map<String, Double> meanLengths) {}
@@ -45,13 +48,40 @@ final class TermCounts implements Dictionary {
   @SuppressWarnings("ArrayRecordComponent")
   record Listed(byte[] term, SortedMap<Integer, Long> counts) {}
 
-  /** A term's entries in {@code fields} and {@code counts} are those from its start to the next. */
-  private record ByField(List<String> names, Numbers starts, Numbers fields, Numbers counts) {
+  /**
+   * Which fields have the terms. Most are listed in one, so a term has only the number of the field
+   * with its highest count. Its other counts stand apart, in order of their terms.
+   *
+   * @param unlisted by field, the usual count of a word that it does not list
+   */
+  private record ByField(
+      List<String> names,
+      Numbers unlisted,
+      Numbers highest,
+      int others,
+      Numbers otherTerms,
+      Numbers otherFields,
+      Numbers otherCounts) {
     static ByField read(List<String> names, ByteBuffer bytes, int at, int terms) {
-      Numbers starts = Numbers.readWithWidth(bytes, at);
-      Numbers fields = Numbers.readWithWidth(bytes, starts.end(terms + 1));
-      Numbers counts = Numbers.readWithWidth(bytes, fields.end(starts.get(terms)));
-      return new ByField(names, starts, fields, counts);
+      Numbers unlisted = Numbers.readWithWidth(bytes, at);
+      Numbers highest = Numbers.readWithWidth(bytes, unlisted.end(names.size()));
+      int others = bytes.getInt(highest.end(terms));
+      Numbers otherTerms = Numbers.readWithWidth(bytes, highest.end(terms) + Integer.BYTES);
+      Numbers fields = Numbers.readWithWidth(bytes, otherTerms.end(others));
+      Numbers counts = Numbers.readWithWidth(bytes, fields.end(others));
+      return new ByField(names, unlisted, highest, others, otherTerms, fields, counts);
+    }
+
+    long highestOther(int term, BitSet searched) {
+      long most = 0;
+      for (int at = Dictionary.firstNot(0, others, other -> otherTerms.get(other) < term);
+          at < others && otherTerms.get(at) == term;
+          at++) {
+        if (searched.get(otherFields.get(at))) {
+          most = Math.max(most, otherCounts.getLong(at));
+        }
+      }
+      return most;
     }
   }
 
@@ -67,6 +97,9 @@ final class TermCounts implements Dictionary {
   private final @Nullable BitSet searched;
 
   private final float leastRarity;
+
+  /** What a word that is not listed counts as. Taking it for the rarest would overrate it. */
+  private final long leastCount;
 
   TermCounts(ByteBuffer object) {
     require(isAtStartOf(object), "not a summary");
@@ -87,29 +120,36 @@ final class TermCounts implements Dictionary {
     norms = new ConcurrentHashMap<>();
     searched = null;
     leastRarity = 0;
+    leastCount = 0;
   }
 
-  private TermCounts(TermCounts all, @Nullable BitSet searched) {
+  private TermCounts(TermCounts all, @Nullable BitSet searched, long leastCount) {
     head = all.head;
     terms = all.terms;
     counts = all.counts;
     norms = all.norms;
     byField = all.byField;
     this.searched = searched;
+    this.leastCount = leastCount;
     leastRarity = LEAST_RARITY;
   }
 
   /** The same, where a term counts as in the one of these fields that has it most. */
   TermCounts in(List<Searched> fields) {
-    List<String> names = byField == null ? List.of() : byField.names;
+    if (byField == null) {
+      return new TermCounts(this, null, 0);
+    }
     var numbers = new BitSet();
+    long unlisted = 0;
     for (Searched each : fields) {
-      int number = names.indexOf(each.field().name());
+      int number = byField.names.indexOf(each.field().name());
       if (number >= 0) {
         numbers.set(number);
+        unlisted = Math.max(unlisted, byField.unlisted.getLong(number));
       }
     }
-    return new TermCounts(this, numbers.cardinality() == names.size() ? null : numbers);
+    boolean all = numbers.cardinality() == byField.names.size();
+    return new TermCounts(this, all ? null : numbers, unlisted);
   }
 
   static boolean isAtStartOf(ByteBuffer object) {
@@ -117,24 +157,41 @@ final class TermCounts implements Dictionary {
         && object.slice().order(ByteOrder.LITTLE_ENDIAN).getInt(0) == MAGIC;
   }
 
-  /** {@code terms} are in order, and name their fields by their places in {@code fields}. */
-  static byte[] write(Head head, List<String> fields, List<Listed> terms) {
+  /**
+   * {@code terms} are in order, and name their fields by their places in {@code unlisted}, which
+   * has each field's usual count of the other words.
+   */
+  static byte[] write(Head head, SortedMap<String, Long> unlisted, List<Listed> terms) {
+    var counts = new long[terms.size()];
+    var highest = new int[terms.size()];
+    var otherTerms = new IntArrayList();
+    var otherFields = new IntArrayList();
+    var otherCounts = new LongArrayList();
+    for (int t = 0; t < terms.size(); t++) {
+      SortedMap<Integer, Long> byField = terms.get(t).counts;
+      highest[t] = Collections.max(byField.entrySet(), Map.Entry.comparingByValue()).getKey();
+      for (var each : byField.entrySet()) {
+        if (each.getKey() == highest[t]) {
+          counts[t] = each.getValue();
+        } else {
+          otherTerms.add(t);
+          otherFields.add(each.getKey());
+          otherCounts.add(each.getValue());
+        }
+      }
+    }
     var out = Scratch.HEAP.newOutput();
     out.writeInt(MAGIC);
     out.writeInt(FORMAT);
-    Strings.write(out, List.of(Json.write(head), Json.write(fields)));
+    Strings.write(out, List.of(Json.write(head), Json.write(List.copyOf(unlisted.keySet()))));
     Strings.write(out, terms.stream().map(Listed::term).toList());
-    Numbers.writeWithWidth(
-        out, terms.stream().mapToLong(each -> Collections.max(each.counts.values())).toArray());
-    var starts = new long[terms.size() + 1];
-    for (int t = 0; t < terms.size(); t++) {
-      starts[t + 1] = starts[t] + terms.get(t).counts.size();
-    }
-    List<Map.Entry<Integer, Long>> entries =
-        terms.stream().flatMap(each -> each.counts.entrySet().stream()).toList();
-    Numbers.writeWithWidth(out, starts);
-    Numbers.writeWithWidth(out, entries.stream().mapToLong(Map.Entry::getKey).toArray());
-    Numbers.writeWithWidth(out, entries.stream().mapToLong(Map.Entry::getValue).toArray());
+    Numbers.writeWithWidth(out, counts);
+    Numbers.writeWithWidth(out, unlisted.values().stream().mapToLong(count -> count).toArray());
+    Numbers.writeWithWidth(out, highest);
+    out.writeInt(otherTerms.size());
+    Numbers.writeWithWidth(out, otherTerms.toArray());
+    Numbers.writeWithWidth(out, otherFields.toArray());
+    Numbers.writeWithWidth(out, otherCounts.toArray());
     return SpillOutput.arrayOf(out.read());
   }
 
@@ -164,16 +221,9 @@ final class TermCounts implements Dictionary {
   }
 
   long count(int number) {
-    if (searched == null || byField == null) {
-      return counts.getLong(number);
-    }
-    long most = 0;
-    for (int at = byField.starts.get(number); at < byField.starts.get(number + 1); at++) {
-      if (searched.get(byField.fields.get(at))) {
-        most = Math.max(most, byField.counts.getLong(at));
-      }
-    }
-    return most;
+    return searched == null || byField == null || searched.get(byField.highest.get(number))
+        ? counts.getLong(number)
+        : byField.highestOther(number, searched);
   }
 
   /** Nothing for a term that is too rare or too new to be listed. */
@@ -183,7 +233,7 @@ final class TermCounts implements Dictionary {
   }
 
   float rarity(long count) {
-    return Math.max(leastRarity, Census.rarity(count, head.rows));
+    return Math.max(leastRarity, Census.rarity(Math.max(leastCount, count), head.rows));
   }
 
   LengthNorms norms(String field) {

@@ -34,10 +34,15 @@ final class TermCountsWriter {
   /** Bounds the worker's heap. A term that first appears after this many is rare. */
   private static final int MOST_SEEN = 1 << 19;
 
-  /** Every node of the collection holds the table, so a field lists one term for every two rows. */
-  private static final int FEWEST_LISTED = 1 << 12;
+  /**
+   * Every node of the collection holds the table, so a field lists one term for so many rows.
+   * Fields share no places, or one that is not searched would shape scores. journal/summary-size.md
+   * has what more places gain.
+   */
+  private static final int ROWS_A_PLACE = 4;
 
-  private static final int MOST_LISTED = 1 << 16;
+  private static final int FEWEST_LISTED = 1 << 10;
+  private static final int MOST_LISTED = 1 << 15;
 
   /**
    * A longer term takes the places of several. A field of long, unique keywords otherwise made its
@@ -181,20 +186,36 @@ final class TermCountsWriter {
     return 0;
   }
 
-  private byte[] finish(long rows, double scale) {
-    int most = Math.clamp(rows / 2, FEWEST_LISTED, MOST_LISTED);
-    var kept = new HashMap<Integer, SortedMap<Integer, Long>>();
-    int field = 0;
-    for (IntLongHashMap inField : counts.values()) {
-      long tooFew = highestUnlisted(inField, most);
-      for (var each : inField) {
-        if (each.value > tooFew) {
-          kept.computeIfAbsent(each.key, _ -> new TreeMap<>())
-              .put(field, Math.round(each.value * scale));
-        }
+  /** The mean of the counts up to {@code most}, where a term is typed as often as rows have it. */
+  private static double usualCount(IntLongHashMap inField, long most) {
+    double sum = 0;
+    long weight = 0;
+    for (var each : inField) {
+      if (each.value <= most) {
+        sum += (double) each.value * each.value;
+        weight += each.value;
       }
-      field++;
     }
+    return sum / Math.max(1, weight);
+  }
+
+  private byte[] finish(long rows, double scale) {
+    int most = Math.clamp(rows / ROWS_A_PLACE, FEWEST_LISTED, MOST_LISTED);
+    var kept = new HashMap<Integer, SortedMap<Integer, Long>>();
+    var unlisted = new TreeMap<String, Long>();
+    counts.forEach(
+        (name, inField) -> {
+          int field = unlisted.size();
+          // A term that one row has is as rare as one that none has.
+          long tooFew = Math.max(1, highestUnlisted(inField, most));
+          for (var each : inField) {
+            if (each.value > tooFew) {
+              kept.computeIfAbsent(each.key, _ -> new TreeMap<>())
+                  .put(field, Math.round(each.value * scale));
+            }
+          }
+          unlisted.put(name, Math.round(usualCount(inField, tooFew) * scale));
+        });
     var listed = new ArrayList<TermCounts.Listed>(kept.size());
     for (int term : terms.sorted()) {
       SortedMap<Integer, Long> byField = kept.get(term);
@@ -205,6 +226,6 @@ final class TermCountsWriter {
     }
     var means = new TreeMap<String, Double>();
     lengths.forEach((name, sums) -> means.put(name, sums[0] / (double) Math.max(1, sums[1])));
-    return TermCounts.write(new TermCounts.Head(rows, means), List.copyOf(counts.keySet()), listed);
+    return TermCounts.write(new TermCounts.Head(rows, means), unlisted, listed);
   }
 }

@@ -155,11 +155,13 @@
  *
  * <h2>The summary</h2>
  *
- * <p>A summary, which only workers make, takes about 1 MiB at most for each field that it counts.
+ * <p>A summary, which only workers make, takes about 600 KiB at most for each field that it counts.
  * It is {@code TDMS}; the format as {@code i32}; two <em>strings</em> of JSON, one with the row
  * count and mean lengths and one with the fields' names; the terms in order, as <em>strings</em>;
- * and each one's highest count in any field, as <em>numbers</em>. If it names fields, three more
- * <em>numbers</em> follow: where each term's entries start, and each entry's field and count.
- * Release 0.6.0 names none, and reads neither the names nor those three.
+ * and each one's highest count in any field, as <em>numbers</em>. If it names fields, more
+ * <em>numbers</em> follow: each field's usual count of an unlisted word, and the field of each
+ * term's highest count. Then come the terms' other counts: how many, as {@code i32}, and the
+ * <em>numbers</em> of their terms, fields and counts. Release 0.6.0 names no fields, and reads
+ * neither the names nor what follows the highest counts.
  */
 package dev.tidemark.engine.flat;
