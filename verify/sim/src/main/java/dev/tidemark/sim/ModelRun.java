@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.InPlaceRestore;
 import dev.tidemark.core.catalog.history.Restore;
@@ -198,7 +199,7 @@ public final class ModelRun {
         .flatMap(state -> Restore.essence(state).files().stream())
         .forEach(sim.store::restoreFile);
     long base = Restore.base(STARTED_AT_UNIX_MS + sim.clock.nowMs());
-    sim.log.catalog = new Catalog(Restore.into(new Catalog().image(), backup, base));
+    sim.log.catalog = new Catalog(Restore.into(emptyFor(backup), backup, base));
     sim.servers().forEach(SimProcess::start);
     driver.sealer.start();
     sim.client.start();
@@ -225,7 +226,7 @@ public final class ModelRun {
 
     sim.log.catalog =
         switch (dice.between(0, 2)) {
-          case 0 -> InPlaceRestore.into(CatalogImage.EMPTY, backup, Restore.base(nowMs));
+          case 0 -> InPlaceRestore.into(emptyFor(backup), backup, Restore.base(nowMs));
           case 1 -> Breaks.forced(backup, Restore.base(nowMs));
           default -> {
             var old = new Catalog(backup);
@@ -237,5 +238,12 @@ public final class ModelRun {
     sim.coordinators.forEach(SimProcess::start);
     sim.workers.forEach(SimWorker::endKeptJobs);
     trial.restored();
+  }
+
+  /** Real coordinators are raised to a backup's feature level just before they take it. */
+  private static CatalogImage emptyFor(CatalogImage backup) {
+    var empty = new Catalog();
+    empty.replay(new CatalogRecord.LevelRaised(backup.level()));
+    return empty.image();
   }
 }

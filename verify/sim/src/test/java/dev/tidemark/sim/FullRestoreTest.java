@@ -44,6 +44,7 @@ class FullRestoreTest extends Script {
     sim.nodes.forEach(node -> node.disk.clear());
     long base = Restore.base(1_800_000_000_000L);
     var fresh = new Catalog();
+    fresh.replay(new CatalogRecord.LevelRaised(backup.level()));
     sim.log.catalog.nodes().forEach(node -> fresh.replay(new CatalogRecord.NodeSet(node)));
     sim.log.catalog = new Catalog(Restore.into(fresh.image(), backup, base));
     sim.servers().forEach(SimProcess::start);
