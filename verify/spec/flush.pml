@@ -11,7 +11,8 @@
  * in order, and has a higher number than what was served before. When no step is left, it asserts
  * that all is served and the tail is empty.
  *
- * Failover and copies are left to tail.pml. A checkpoint takes its own copy of the entries, so it
+ * Failover and copies are left to tail.pml, and ceilings to position.pml.
+ * A checkpoint takes its own copy of the entries, so it
  * holds none.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.

@@ -1,18 +1,18 @@
 /*
- * A tail on its way to a copy: Tails, TailPromotion and LocalTail.
+ * A tail on its way to a copy: Feeder and LocalTail.
  *
  * What is served is a base and a length of the tail. The planner decides ahead of the log, and a
  * failover keeps any start of what was not committed. The new leader then saves other rows under
- * the same numbers. An entry that is not in service may become a seal, which abandons the next
- * length. A session may end at any time, and the copy gains or loses its second shard. Other copies
+ * the same numbers. An entry above a ceiling may become a seal, after the copy has been sent it.
+ * A session may end at any time, and the copy gains or loses its second shard. Other copies
  * lead, so a promotion never waits for this one, and a search may reach it without a session.
  *
- * It asserts that a version number is announced with one content, and that if the copy can build
- * what is served, it has each of those writes once and no other. When no step is left, it asserts
- * that the copy can build every write, and admits searches at that version.
+ * It asserts that at any length which may be in service and which the copy can read, it has each of
+ * those writes once and no other. When no step is left, it asserts that the copy can read every
+ * write, and admits searches at that length.
  *
  * Every write has rows of both shards. Commands keep their order, so each takes effect in one step.
- * Flushes are left to flush.pml, and memory to tail_memory.pml.
+ * Versions' numbers are left to position.pml, flushes to flush.pml, and memory to tail_memory.pml.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
  */
@@ -31,7 +31,7 @@
 typedef Catalog {
   byte saved; byte entries; byte placed; byte last;
   byte base; byte baseSeals; byte target; byte targetSeals;
-  byte length; byte version
+  byte length; bool capped
 }
 
 /* States of the catalog in the order of their records. The first is committed, the last planned. */
@@ -49,7 +49,7 @@ bool failedOver;
 #define ROWS_UP_TO(n) (FIRST(n) | FIRST(n) << WRITES)
 
 /* The planner's soft state. */
-byte nextLength, sent;
+byte current, sent;             /* `current` is the length in service */
 bool nextIsLoaded, inSession = true, assigned, flowing;
 
 /* The copy. It has two bases, and all the entries of the shards in `fed` up to `received`. */
@@ -57,22 +57,13 @@ byte shards, number[2], sealRows[2];
 byte fed, received, lines[2];
 byte served;                    /* the length that it knows to be in service */
 bool unsure;                    /* whether it has yet to hear anything in a new session */
-byte admittedBase, admittedVersion;
-
-/* What only the checker knows: the rows with which each version was announced. */
-byte meaning[2 * WRITES + 3];
+byte admittedBase, admittedLength;
 
 /* A copy without a session keeps what it was sent, so it is sent only what the log has. */
 #ifdef WITHOUT_COMMITTED_ENTRIES
 #define SENDABLE PLAN.saved
 #else
 #define SENDABLE log[0].saved
-#endif
-
-#ifdef WITHOUT_RECORDED_PROMOTIONS
-#define ANNOUNCED PLAN
-#else
-#define ANNOUNCED log[0]
 #endif
 
 /* No node loads an entry as a seal before the log has that. The copy would be sent the tail without
@@ -130,7 +121,7 @@ inline copy(to, from) {
   log[to].placed = log[from].placed; log[to].last = log[from].last;
   log[to].base = log[from].base; log[to].baseSeals = log[from].baseSeals;
   log[to].target = log[from].target; log[to].targetSeals = log[from].targetSeals;
-  log[to].length = log[from].length; log[to].version = log[from].version
+  log[to].length = log[from].length; log[to].capped = log[from].capped
 }
 
 inline record(binds) {
@@ -161,35 +152,34 @@ inline endSession() {
 }
 
 inline commit() {
-  if
-  :: inSession && log[1].length > log[0].length ->                 /* the copy hears of a length */
-       makeSure(); served = log[1].length;
-       admittedVersion = (admittedBase == log[1].base -> log[1].version : admittedVersion)
-  :: else
-  fi;
   for (at : 1 .. records + 1) { copy(at - 1, at) }
   records--; binding = (binding -> binding - 1 : 0); at = 0
 }
 
 #define HAS_ROOM      (records < IN_FLIGHT)
 #define MAY_FAIL      (faults < FAULTS)
-#define UNSERVED      (PLAN.entries & ~FIRST(PLAN.length))
+#define UNSERVED      (PLAN.entries & ~FIRST(current))
 #define WAITING_SEALS (FIRST(PLAN.saved) & ~PLAN.entries & ~PLAN.baseSeals)
-#define LONGEST       LAST(PLAN.entries & FIRST(SENDABLE) & (LOWEST(WAITING_SEALS) - 1))
-#define CONTENT(of)   ROWS(of.baseSeals | (of.entries & FIRST(of.length)))
+#define OPEN          (PLAN.entries & (LOWEST(WAITING_SEALS) - 1))
+#define LONGEST       LAST(OPEN & FIRST(SENDABLE))
+#define RELEASED      (PLAN.capped || !OPEN -> PLAN.length : LAST(OPEN))
 #define IS_NEWS       (number[0] != PLAN.base || number[1] != PLAN.target || shards != PLAN.placed)
 
 active proctype Cell() {
   if :: log[0].placed = 1 :: log[0].placed = 3 fi;
-  d_step { log[0].last = 1; log[0].base = 1; log[0].version = 1 }
+  d_step { log[0].last = 1; log[0].base = 1 }
   do
   :: d_step { HAS_ROOM && PLAN.saved < WRITES ->                   /* a write is saved */
        record(false); PLAN.saved++; PLAN.entries = PLAN.entries | BIT(PLAN.saved);
-       late = late | failedOver * BIT(PLAN.saved)
+       late = late | failedOver * BIT(PLAN.saved); PLAN.length = RELEASED
      }
-  :: d_step { nextLength == PLAN.length && LONGEST > nextLength -> nextLength = LONGEST }
-  :: d_step { HAS_ROOM && nextLength > PLAN.length ->              /* a length is put in service */
-       record(true); PLAN.length = nextLength; PLAN.last++; PLAN.version = PLAN.last
+  :: d_step { !binding && log[0].length > current ->               /* a length is put in service */
+       current = log[0].length;
+       if
+       :: inSession -> makeSure(); served = current;
+            admittedLength = (admittedBase == PLAN.base -> current : admittedLength)
+       :: else
+       fi
      }
   :: d_step { HAS_ROOM && !PLAN.target && LOWEST(WAITING_SEALS | UNSERVED) & WAITING_SEALS ->
        record(false); PLAN.last++; PLAN.target = PLAN.last;
@@ -198,17 +188,15 @@ active proctype Cell() {
   :: d_step { PLAN.target && !binding && !nextIsLoaded -> nextIsLoaded = true }
   :: d_step { HAS_ROOM && nextIsLoaded ->                          /* and so is a base */
        record(true); PLAN.base = PLAN.target; PLAN.baseSeals = PLAN.targetSeals;
-       PLAN.version = PLAN.base; PLAN.target = 0; PLAN.targetSeals = 0; nextIsLoaded = false
+       PLAN.target = 0; PLAN.targetSeals = 0; nextIsLoaded = false; PLAN.length = RELEASED
      }
   :: d_step { records -> commit() }
-  :: d_step { meaning[ANNOUNCED.version] != CONTENT(ANNOUNCED) ->
-       assert(!meaning[ANNOUNCED.version]); meaning[ANNOUNCED.version] = CONTENT(ANNOUNCED)
-     }
 
   :: d_step { MAY_FAIL && HAS_ROOM && UNSERVED & FIRST(log[0].saved) ->  /* an entry becomes a seal */
        faults++; record(REPLACEMENT_BINDS); PLAN.entries = PLAN.entries & ~LOWEST(UNSERVED);
-       if :: nextLength > PLAN.length -> nextLength = PLAN.length; restartFeed() :: else fi
+       PLAN.capped = true; PLAN.length = current; restartFeed()
      }
+  :: d_step { HAS_ROOM && PLAN.capped -> record(true); PLAN.capped = false; PLAN.length = RELEASED }
   :: d_step { MAY_FAIL && HAS_ROOM ->                              /* a move */
        faults++; record(true); PLAN.placed = PLAN.placed ^ 2; assigned = false; restartFeed()
      }
@@ -216,34 +204,37 @@ active proctype Cell() {
   :: d_step { MAY_FAIL && !failedOver ->
        failedOver = true; endSession();
        for (at : 1 .. records) { copy(at, IN_FLIGHT + 1) }
-       records = 0; at = 0; nextLength = PLAN.length; nextIsLoaded = false;
+       records = 0; at = 0; current = PLAN.length; nextIsLoaded = false;
        record(true); PLAN.last++                                   /* as early_load.pml requires */
      }
 
   :: d_step { !inSession -> inSession = true; unsure = true }
   :: d_step { inSession && !binding && (!assigned || IS_NEWS) ->   /* an assignment */
-       served = (TRUSTS_LENGTH -> PLAN.length : served); makeSure();
-       shards = PLAN.placed; served = PLAN.length;
+       served = (TRUSTS_LENGTH -> current : served); makeSure();
+       shards = PLAN.placed; served = current;
        number[0] = PLAN.base; sealRows[0] = ROWS(PLAN.baseSeals);
        number[1] = PLAN.target; sealRows[1] = ROWS(PLAN.targetSeals);
-       admittedVersion = (TAKES_LENGTH -> PLAN.version : admittedVersion); admittedBase = PLAN.base;
+       admittedLength = (TAKES_LENGTH -> current : admittedLength); admittedBase = PLAN.base;
        assigned = true
      }
   :: d_step { assigned && !flowing && PLAN.entries ->              /* a feed begins */
        keepUpTo(served * CONTINUES); fed = PLAN.placed; flowing = true; sent = received
      }
-  :: d_step { flowing && sent < nextLength ->                      /* it brings one entry */
+  :: d_step { flowing && sent < LONGEST ->                         /* it brings one entry */
        sent = LAST(LOWEST(PLAN.entries & ~FIRST(sent))); received = sent;
        lines[0] = lines[0] | ROWS(BIT(sent)); lines[1] = lines[1] | (fed >> 1) * ROWS(BIT(sent))
      }
   :: else -> break
   od;
-  assert(meaning[admittedVersion] == ROWS(FIRST(WRITES)) && received >= log[0].length)
+  assert(admittedBase == log[0].base && admittedLength == log[0].length && received >= admittedLength);
+  assert((log[0].baseSeals | log[0].entries & FIRST(admittedLength)) == FIRST(WRITES))
 }
 
-#define CAN_BUILD(b, s) (number[b] == log[0].base && (shards & fed) >> s & 1 && received >= log[0].length)
-#define READ(s)         (lines[s] & VISIBLE(log[0].length))
-#define WRONG(b, s)     (CAN_BUILD(b, s) && (sealRows[b] & READ(s) || (sealRows[b] | READ(s)) != CONTENT(log[0])))
+#define LENGTH         (received < log[0].length -> received : log[0].length)
+#define CONTENT        ROWS(log[0].baseSeals | (log[0].entries & FIRST(LENGTH)))
+#define CAN_READ(b, s) (number[b] == log[0].base && (shards & fed) >> s & 1)
+#define READ(s)        (lines[s] & VISIBLE(LENGTH))
+#define WRONG(b, s)    (CAN_READ(b, s) && (sealRows[b] & READ(s) || (sealRows[b] | READ(s)) != CONTENT))
 
 active proctype Searches() {
 end:
