@@ -24,6 +24,7 @@ record CallRouter(
     Inbox inbox,
     CellFence fence,
     CatalogReplica replica,
+    LeaderFloors floors,
     ReplicatedLog log,
     Roster roster,
     Wire wire,
@@ -115,9 +116,10 @@ record CallRouter(
   private CompletableFuture<Call.Confirmed> confirm(Call.Confirm read) {
     // While a skip is owed, the catalog may yet be found to lack what the archive has.
     Supplier<CompletableFuture<Call.Confirmed>> answer =
-        () ->
-            log.confirm(roster.skips().isOwed() ? 0 : log.leadingTerm())
-                .thenApply(_ -> replica.answer(read));
+        () -> {
+          long term = roster.skips().isOwed() ? 0 : log.leadingTerm();
+          return log.confirm(term).thenApply(_ -> floors.applyTo(term, read, replica.answer(read)));
+        };
     return read.collections().isEmpty() ? answer.get() : restore.read(answer);
   }
 

@@ -32,6 +32,7 @@ import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.output.KeptStates;
+import dev.tidemark.core.planner.feed.Floors;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
@@ -116,6 +117,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final AwaitedRestore awaitedRestore;
   private final OldTails oldTails;
   private final CallRouter router;
+  private final LeaderFloors floors = new LeaderFloors();
 
   private final Closer parts = new Closer();
 
@@ -206,6 +208,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                 inbox,
                 fence,
                 replica,
+                floors,
                 log,
                 roster,
                 wire,
@@ -590,6 +593,11 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     Surroundings(CoordinatorConfig.@Nullable Joining joining) {
       this.joining = joining;
+    }
+
+    @Override
+    public void keepsFloors(long raftTerm, Floors its) {
+      floors.set(raftTerm, its);
     }
 
     @Override

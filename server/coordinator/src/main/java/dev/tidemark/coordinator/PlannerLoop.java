@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.KeptStates;
+import dev.tidemark.core.planner.feed.Floors;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
@@ -58,6 +59,9 @@ final class PlannerLoop implements AutoCloseable {
 
     /** Says whether a majority still follows this member in the term. */
     CompletableFuture<Boolean> confirm(long raftTerm);
+
+    /** See {@link dev.tidemark.core.planner.Planner.Io#keepsFloors}. */
+    default void keepsFloors(long raftTerm, Floors floors) {}
 
     /** How many backups the committed catalog has been filled from since this process started. */
     long restores();

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.KeptStates;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
+import dev.tidemark.core.planner.feed.Floors;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.FromPeer;
@@ -74,6 +75,11 @@ final class PlannerTerm {
           @Override
           public void send(String peer, ToPeer message) {
             courier.execute(() -> around.send(peer, message));
+          }
+
+          @Override
+          public void keepsFloors(Floors floors) {
+            around.keepsFloors(raftTerm, floors);
           }
 
           @Override

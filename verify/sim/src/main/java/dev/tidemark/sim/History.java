@@ -53,11 +53,16 @@ final class History {
     /** Each shard's digest as of each seal. */
     final TreeMap<Long, long[]> digests = new TreeMap<>();
 
-    /** Every version that has been current. */
+    /** Every version that may have been current. */
     final Map<Long, Version> published = new HashMap<>();
 
     long edition;
+
+    /** The newest that the log lets a leader offer, and the last write that one has offered. */
     @Nullable Served served;
+
+    long inService;
+
     final Deque<Long> abandonedAtMs = new ArrayDeque<>();
 
     /** When each seal that is not yet in service was offered. */
@@ -240,11 +245,7 @@ final class History {
       case CatalogRecord.Saved save -> save(state(save.collection()), save.change());
       case CatalogRecord.Appended r ->
           seal(state(r.collection()), SimLines.rows(r.lines(), 0).stream());
-      case CatalogRecord.TailPromoted r -> {
-        sim.lengths.promoted(state(r.collection()));
-        sim.tally.lengths++;
-        serve(state(r.collection()));
-      }
+      case CatalogRecord.CeilingSet r -> takeBack(state(r.collection()));
       case CatalogRecord.NextChosen next -> checkNewest(state(next.collection()));
       case CatalogRecord.NextAbandoned abandoned -> abandon(state(abandoned.collection()));
       // Giving up a change is progress, and cannot go on for ever.
@@ -252,6 +253,9 @@ final class History {
           truth(state(discarded.collection()).spec()).abandonedAtMs.pollLast();
       case CatalogRecord.Promoted promoted -> promote(state(promoted.collection()));
       default -> {}
+    }
+    if (record instanceof CatalogRecord.OfCollection r) {
+      shadow.collection(r.collection()).ifPresent(this::release);
     }
   }
 
@@ -520,22 +524,70 @@ final class History {
   }
 
   private void serve(CollectionState state) {
+    release(state);
+    inService(state.spec().name(), state.served());
+  }
+
+  /** Notes the versions that a record lets a leader offer: a base, or one for each entry. */
+  private void release(CollectionState state) {
     Truth truth = truth(state.spec());
+    Served was = truth.served;
     Served now = state.served();
-    if (truth.served != null
-        && (now.version() <= truth.served.version() || now.through() < truth.served.through())) {
+    if (now.equals(was)) {
+      return;
+    }
+    if (was != null && (now.version() <= was.version() || now.through() < was.through())) {
       throw new Violation(
-          Kind.WENT_BACKWARDS, state.spec().name() + " went from " + truth.served + " to " + now);
+          Kind.WENT_BACKWARDS, state.spec().name() + " went from " + was + " to " + now);
     }
     truth.served = now;
     issued.merge(state.spec().name(), now.version(), Math::max);
-    truth.published.put(
-        now.version(),
-        new Version(
-            now.version(), now.through(), state.current().views(), state.current().pieces()));
+    publish(state, now.version(), now.through());
+    if (was != null && !state.tail().isCapped()) {
+      long version = now.version();
+      for (TailEntry entry : state.tail().log().read(was.length(), now.length()).reversed()) {
+        publish(state, version--, entry.change());
+      }
+    }
+  }
+
+  private void publish(CollectionState state, long version, long through) {
+    Version base = state.current();
+    truth(state.spec())
+        .published
+        .put(version, new Version(version, through, base.views(), base.pieces()));
+  }
+
+  /** No answer has named a version above a ceiling, and none may. */
+  private void takeBack(CollectionState state) {
+    Truth truth = truth(state.spec());
+    Served now = state.served();
+    Version kept = truth.published.get(now.version());
+    if (kept == null
+        || kept.through() != now.through()
+        || newestSeen(state.spec().name()) > now.version()) {
+      throw new Violation(
+          Kind.WENT_BACKWARDS,
+          state.spec().name() + " got a ceiling at " + now + ", below a floor");
+    }
+    truth.published.keySet().removeIf(version -> version > now.version());
+    truth.served = now;
+    sim.tally.ceilings++;
+  }
+
+  /** A base has been promoted, or an entry has been told of a length. */
+  void inService(String collection, Served now) {
+    Truth truth = truth(state(collection).spec());
+    truth.inService = Math.max(truth.inService, now.through());
     Map<Long, Long> served = truth.offeredAtMs.headMap(now.through(), true);
     served.values().forEach(atMs -> sim.tally.freshnessMs.add(sim.clock.nowMs() - atMs));
     served.clear();
+  }
+
+  /** The newest write that has been put in service. The catalog says only what may be. */
+  long servedThrough(String collection) {
+    CollectionState state = state(collection);
+    return Math.max(state.current().through(), truth(state.spec()).inService);
   }
 
   void answered(SimSearch search, Answer<SimSearch.Found> answer) {

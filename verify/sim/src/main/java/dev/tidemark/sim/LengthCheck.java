@@ -4,12 +4,13 @@ import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Checks that no length of a tail is promoted before some node has each shard's part of it. */
+/** Checks that no length of a tail is offered before some node has each shard's part of it. */
 final class LengthCheck {
   /** A node ignores a straggler from an earlier session, which must not end its present feed. */
   private record Feed(String node, Session session, String collection) {}
@@ -20,6 +21,13 @@ final class LengthCheck {
   private final Map<Feed, TreeMap<Long, ShardSet>> feeds = new HashMap<>();
 
   private final Map<Shard, Long> received = new HashMap<>();
+
+  private final Map<String, Long> offered = new HashMap<>();
+  private final Simulation sim;
+
+  LengthCheck(Simulation sim) {
+    this.sim = sim;
+  }
 
   void commanded(String node, ToPeer.Command command) {
     for (TailNews news : command.tails()) {
@@ -33,18 +41,32 @@ final class LengthCheck {
                 shard ->
                     received.merge(
                         new Shard(news.collection(), shard), entries.through(), Math::max));
+      } else if (news instanceof TailNews.Promoted(String name, Served served)) {
+        sim.log
+            .catalog
+            .collection(name)
+            .filter(state -> state.current().number() == served.base())
+            .ifPresent(state -> offered(state, served));
       }
     }
   }
 
-  void promoted(CollectionState state) {
+  private void offered(CollectionState state, Served served) {
     String name = state.spec().name();
+    if (served.length() <= offered.getOrDefault(name, 0L)) {
+      return;
+    }
+    offered.put(name, served.length());
+    sim.tally.lengths++;
+    if (!sim.restored) {
+      sim.history.inService(name, served);
+    }
     for (int shard = 0; shard < state.spec().shards(); shard++) {
-      if (received.getOrDefault(new Shard(name, shard), 0L) < state.tail().length()) {
+      if (received.getOrDefault(new Shard(name, shard), 0L) < served.length()) {
         throw new Violation(
             Violation.Kind.EARLY_PROMOTION,
             "length %d of %s was promoted without shard %d"
-                .formatted(state.tail().length(), name, shard));
+                .formatted(served.length(), name, shard));
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
+import dev.tidemark.core.planner.feed.Floors;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Call;
@@ -29,6 +30,7 @@ final class SimCoordinator extends SimProcess {
   private final Set<Responder<?>> unanswered = new LinkedHashSet<>();
 
   private @Nullable Planner planner;
+  private Floors floors = new Floors();
 
   /** Counts planners, so that the outcome of a discarded one's append is ignored. */
   private long generation;
@@ -42,6 +44,7 @@ final class SimCoordinator extends SimProcess {
   @Override
   void boot() {
     planner = null;
+    floors = new Floors();
     unanswered.clear();
     connected.clear();
     sim.peers.values().stream().filter(SimProcess::up).forEach(peer -> connected.add(peer.name));
@@ -76,6 +79,7 @@ final class SimCoordinator extends SimProcess {
   /** Discards the planner, and makes a new one if this member leads. */
   void restartPlanner() {
     long mine = ++generation;
+    floors = new Floors();
     planner = null;
     List.copyOf(unanswered).forEach(responder -> responder.refuse(notLeader()));
     if (sim.log.leader == this) {
@@ -143,17 +147,28 @@ final class SimCoordinator extends SimProcess {
         };
     unanswered.add(responder);
     if (call instanceof Call.Confirm confirm) {
-      sim.log.confirm(this, leads -> confirmed(confirm, leads, call.replyType(), responder));
+      List<Long> seen = confirm.collections().stream().map(sim.history::newestSeen).toList();
+      sim.log.confirm(this, leads -> confirmed(confirm, seen, leads, call.replyType(), responder));
     } else {
       tell(leader -> leader.call(call, responder));
     }
   }
 
   /** The shell answers this from the committed catalog, without the planner. */
-  private <R> void confirmed(Call.Confirm call, boolean leads, Class<R> type, Responder<R> to) {
+  private <R> void confirmed(
+      Call.Confirm call, List<Long> seen, boolean leads, Class<R> type, Responder<R> to) {
     if (unanswered.contains(to)) {
       if (leads) {
-        to.reply(type.cast(sim.log.catalogAt(this).confirm(call)));
+        Call.Confirmed answer = floors.applyTo(call, sim.log.catalogAt(this).confirm(call));
+        for (int at = 0; at < seen.size() && !sim.restored; at++) {
+          long floor = answer.versions().get(at);
+          if (floor != 0 && floor < seen.get(at)) {
+            throw new Violation(
+                Violation.Kind.WENT_BACKWARDS,
+                call + " got " + answer + " after answers at " + seen);
+          }
+        }
+        to.reply(type.cast(answer));
       } else {
         to.refuse(notLeader());
       }
@@ -228,6 +243,11 @@ final class SimCoordinator extends SimProcess {
               tell(_ -> question.conclude());
             }
           });
+    }
+
+    @Override
+    public void keepsFloors(Floors its) {
+      floors = its;
     }
 
     @Override

@@ -37,7 +37,7 @@ final class Simulation {
   final SimStore store;
   final History history;
   boolean sendsHints;
-  final LengthCheck lengths = new LengthCheck();
+  final LengthCheck lengths = new LengthCheck(this);
   final LoadCheck loads = new LoadCheck(this);
   final BarrierCheck barrier;
   final Convergence convergence;

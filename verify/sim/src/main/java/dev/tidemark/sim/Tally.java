@@ -12,6 +12,7 @@ final class Tally {
   long swaps;
   long folds;
   long lengths;
+  long ceilings;
   long flushes;
   long mergedFlushes;
   long publishes;

@@ -53,28 +53,6 @@ class MutantsTest {
   }
 
   @Test
-  void promotingALengthBeforeEveryShardHasIt() throws Exception {
-    var mutant =
-        new Mutant(
-            folder,
-            "planner/promotion/TailPromotion.java",
-            "!collection.isCoveredBy(copies)",
-            "copies.isEmpty()");
-    assertFails(mutant.run(Trials.TailSeeds.class), "EARLY_PROMOTION");
-  }
-
-  @Test
-  void lettingALengthPassAWaitingSeal() throws Exception {
-    var mutant =
-        new Mutant(
-            folder,
-            "planner/promotion/TailPromotion.java",
-            "change instanceof Waiting.Seal",
-            "false");
-    assertFails(mutant.run(Trials.TailSeeds.class), "passes over an older seal");
-  }
-
-  @Test
   void neverFlushingAQuietTail() throws Exception {
     var mutant =
         new Mutant(

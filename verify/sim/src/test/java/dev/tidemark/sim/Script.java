@@ -74,7 +74,7 @@ abstract class Script {
     return until(
         limitMs,
         "seal " + seal + " to be served",
-        () -> sim.state(collection).served().through() >= seal);
+        () -> sim.history.servedThrough(collection) >= seal);
   }
 
   void keepWriting(long gapMs, String... collections) {

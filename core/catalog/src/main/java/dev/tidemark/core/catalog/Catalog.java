@@ -138,7 +138,7 @@ public final class Catalog {
     return true;
   }
 
-  /** Says how far these collections have come. */
+  /** Says how far these collections may have come: no leader has offered a later version. */
   public Call.Confirmed confirm(Call.Confirm call) {
     var versions = new ArrayList<Long>();
     var ids = new ArrayList<Long>();
@@ -219,8 +219,10 @@ public final class Catalog {
       }
       case CatalogRecord.Positioned r -> edit(r, CollectionEdit::position);
       case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
-      case CatalogRecord.TailPromoted r ->
-          edit(r, edit -> edit.promoteTail(r.length(), r.leaders()));
+      case CatalogRecord.CeilingSet r -> edit(r, edit -> edit.cap(r.length(), r.version()));
+      case CatalogRecord.CeilingLifted r -> edit(r, CollectionEdit::uncap);
+      case CatalogRecord.TailPromoted _ ->
+          throw new IllegalArgumentException("only the upgrader reads " + record);
       case CatalogRecord.TailMeasured r -> edit(r, edit -> edit.measureTail(r.measure()));
       case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));
       case CatalogRecord.BackedUp r -> edit(r, edit -> edit.backedUp(r.latest()));

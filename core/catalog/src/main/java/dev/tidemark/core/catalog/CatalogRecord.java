@@ -220,7 +220,15 @@ public sealed interface CatalogRecord {
       Map<String, Long> sources)
       implements OfTail {}
 
-  /** Puts a longer tail in service, under the next version number. See {@link Promoted}. */
+  /**
+   * Takes a {@link Tail} back to the length and version that are in service, and keeps it there.
+   */
+  record CeilingSet(String collection, long length, long version) implements OfCollection {}
+
+  /** Has a {@link Tail}'s entries released again. */
+  record CeilingLifted(String collection) implements OfCollection {}
+
+  /** Releases up to 0.6.0 logged each length. Only the upgrader reads it. */
   record TailPromoted(
       String collection,
       long length,

@@ -95,6 +95,7 @@ public final class CollectionEdit {
   }
 
   public CollectionState result() {
+    release();
     return new CollectionState(
         spec,
         placement,
@@ -111,6 +112,31 @@ public final class CollectionEdit {
         ageOffset,
         furthest,
         backedUp);
+  }
+
+  /**
+   * Lets each entry be served that nothing holds back, and gives it a version of its own. A leader
+   * may then offer any of those lengths without a record, and every leader names it alike.
+   */
+  private void release() {
+    if (!tail.isCapped() && tail.log().last() > tail.length()) {
+      long longest = CollectionState.longestTail(spec, current, waiting, tail);
+      if (longest > tail.length()) {
+        lastVersion += tail.log().countThrough(longest) - tail.log().countThrough(tail.length());
+        tail = tail.promoted(longest, lastVersion);
+      }
+    }
+  }
+
+  void cap(long length, long version) {
+    if (length > tail.length()) {
+      throw new IllegalArgumentException("entry " + length + " has not been released");
+    }
+    tail = tail.promoted(length, version).capped(true);
+  }
+
+  void uncap() {
+    tail = tail.capped(false);
   }
 
   /** Searches keep their definition until a version names this one. */
@@ -208,7 +234,8 @@ public final class CollectionEdit {
     convert(Transfer.Kind.FOLLOWED, source, List.of(before.cutOf(own)), 0);
   }
 
-  void promoteTail(long length, @Nullable List<Copy> leaders) {
+  /** Raises the ceiling, as a sleeper's writes and all of an earlier release's lengths do. */
+  public void promoteTail(long length, @Nullable List<Copy> leaders) {
     if (waiting.stream()
         .anyMatch(change -> change instanceof Waiting.Seal && change.number() <= length)) {
       throw new IllegalArgumentException("entry " + length + " passes over an older seal");

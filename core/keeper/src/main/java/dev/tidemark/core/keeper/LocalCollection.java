@@ -123,7 +123,9 @@ final class LocalCollection<S> {
     } else if (assignment.offer() != null) {
       gate.offer(given, assignment.offer(), fresh, served, nowMs);
     }
-    gate.lengthen(served);
+    if (!assignment.unreached()) {
+      gate.lengthen(served);
+    }
     snapshots.assign(
         given,
         Objects.requireNonNullElse(assignment.nextSpec(), given),

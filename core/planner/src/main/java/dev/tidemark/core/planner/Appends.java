@@ -7,7 +7,7 @@ import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.session.Tails;
+import dev.tidemark.core.planner.session.Feeding;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
@@ -23,7 +23,7 @@ import java.util.Optional;
  * Saves small writes as lines in the log, exactly once: in a collection's tail, or in a draft as a
  * seal that a worker has yet to build.
  */
-record Appends(PlannerState planner, Credit credit, Tails tails, Drafts drafts, Jobs jobs) {
+record Appends(PlannerState planner, Credit credit, Feeding feeding, Drafts drafts, Jobs jobs) {
 
   Call.Saved append(CollectionRuntime runtime, Call.Append call) {
     if (planner.catalog().level() < FeatureLevels.THIRD) {
@@ -69,7 +69,7 @@ record Appends(PlannerState planner, Credit credit, Tails tails, Drafts drafts, 
   private void saveInTail(CollectionRuntime runtime, Call.Append call, TailEntry entry) {
     record(runtime, call, entry);
     runtime.jobs().flushes().appended();
-    tails.appended(runtime);
+    feeding.appended(runtime.replicas());
     drafts.feed().appended(runtime, call.write().byFilter());
   }
 

@@ -338,11 +338,11 @@ final class Calls {
     boolean saved = call.version() == Call.GetVersion.SAVED;
     if (!saved
         && call.version() != Call.GetVersion.CURRENT
-        && call.version() != runtime.state().served().version()) {
+        && call.version() != runtime.replicas().served().version()) {
       outcome.done().accept(requireWhole(version(runtime.state(), call.version())));
       return;
     }
-    long last = saved ? runtime.state().counters().change() : runtime.state().tail().length();
+    long last = saved ? runtime.state().counters().change() : runtime.replicas().served().length();
     reads.whenFlushed(
         runtime,
         last,
@@ -408,7 +408,8 @@ final class Calls {
       case Call.OldestUpload _ -> planner.uploads().oldestEpoch();
       case Call.NameEngine c ->
           statuses.status(lifecycle.nameEngine(runtimes.get(c.collection()), c));
-      case Call.Confirm confirm -> planner.catalog().confirm(confirm);
+      case Call.Confirm confirm ->
+          planner.feeder().floors().applyTo(confirm, planner.catalog().confirm(confirm));
       case Call.ArePinsVoid c -> planner.findNode(c.node()).map(NodeState::hasExpired).orElse(true);
       case Call.Status _,
           Call.GetVersion _,

@@ -111,7 +111,8 @@ record CollectionRestores(
     long restored = state.spec().lost().getLast().after();
     boolean served =
         state.waiting().stream().allMatch(change -> change.number() > restored)
-            && !state.tail().waitsBefore(restored)
+            && !runtime.replicas().servedTail().waitsBefore(restored)
+            && runtime.replicas().lengths().isReached()
             && runtime.isSearchableThrough(Math.min(restored, state.current().through()));
     return served || state.isAsleep(); // A search wakes a sleeper, with every write.
   }

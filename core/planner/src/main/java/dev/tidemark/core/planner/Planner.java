@@ -10,6 +10,7 @@ import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.credit.Credit;
 import dev.tidemark.core.planner.draft.Drafts;
+import dev.tidemark.core.planner.feed.Floors;
 import dev.tidemark.core.planner.jobs.CrampedTails;
 import dev.tidemark.core.planner.jobs.CrowdedLog;
 import dev.tidemark.core.planner.jobs.Jobs;
@@ -20,8 +21,8 @@ import dev.tidemark.core.planner.placement.FirstCopies;
 import dev.tidemark.core.planner.residency.Wakes;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.session.Feeding;
 import dev.tidemark.core.planner.session.Sessions;
-import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.AdviserQueue;
 import dev.tidemark.core.planner.state.NodeState;
@@ -51,7 +52,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Planner {
   /** The planner's only ways to act. None may call back into it. */
-  public interface Io extends OutputBuffer.Io, Adviser.Io {}
+  public interface Io extends OutputBuffer.Io, Adviser.Io {
+    /**
+     * Gives the shell the floors by which it may answer {@link Call.Confirm} from now on. Until its
+     * first batch is accepted, a planner may have begun from a catalog that lacks what was offered.
+     */
+    default void keepsFloors(Floors floors) {}
+  }
 
   /** A longer gap between two calls is the planner's own pause, for which no peer is to blame. */
   private static final long MAX_STRIDE_MS = 5 * Timing.TICK_MS;
@@ -80,7 +87,7 @@ public final class Planner {
   private final CollectionRestores restores;
   private final Drafts drafts;
   private final Chores chores;
-  private final Tails tails;
+  private final Feeding feeding;
   private final TailReads tailReads;
   private final Wakes wakes;
   private final Set<String> peers = new LinkedHashSet<>();
@@ -105,10 +112,12 @@ public final class Planner {
     state.record(new CatalogRecord.VersionsSkipped());
     Breaks.age(catalog).ifPresent(state::record);
     Upgrades.begin(state, committed.position() == 0);
+    state.output().afterCommit(() -> io.keepsFloors(state.feeder().floors()));
     ledgers = new Ledgers(state);
     var workers = new Workers(state);
     runtimes = new Runtimes(state, ledgers, workers);
-    sessions = new Sessions(state, runtimes, workers, io::send);
+    feeding = new Feeding(state, runtimes);
+    sessions = new Sessions(state, runtimes, workers, feeding, io::send);
     allocator = new Allocator(state, runtimes, ledgers, new Adviser(io));
     jobs = new Jobs(state, workers, new Adviser(io));
     crampedTails = new CrampedTails(jobs, collection -> runtimes.get(collection.name()).jobs());
@@ -119,9 +128,8 @@ public final class Planner {
     lifecycle =
         new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings, wakes);
 
-    tails = new Tails(state, runtimes, sessions);
-    drafts = new Drafts(state, runtimes, statuses, jobs, tails, wakes, lifecycle::drop);
-    tailReads = new TailReads(state, tails);
+    drafts = new Drafts(state, runtimes, statuses, jobs, wakes, lifecycle::drop);
+    tailReads = new TailReads(state);
     var membership = new Membership(state, ledgers);
     var firstCopies = new FirstCopies(state, ledgers, allocator, new AdviserQueue(io));
     restores =
@@ -136,7 +144,7 @@ public final class Planner {
             drafts,
             membership,
             jobs.held(),
-            new Appends(state, Credit.of(state), tails, drafts, jobs),
+            new Appends(state, Credit.of(state), feeding, drafts, jobs),
             tailReads,
             wakes);
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);
@@ -192,7 +200,7 @@ public final class Planner {
         sessions.report(peer, report);
         wakes.reported(report);
       }
-      case FromPeer.TailReport report -> tails.report(peer, report);
+      case FromPeer.TailReport report -> sessions.report(peer, report);
       case FromPeer.WorkerBeat beat -> jobs.beat(peer, beat);
       case FromPeer.JobEnded ended -> jobs.ended(peer, ended);
     }
@@ -262,15 +270,15 @@ public final class Planner {
 
   /** How long the shell may wait for an event before the next {@link #advance}. */
   public long restMs() {
-    return Math.min(Timing.TICK_MS, tails.dueInMs());
+    return Math.min(Timing.TICK_MS, state.feeder().dueInMs(state.now()));
   }
 
-  /** A length can let a seal enter next, and a pass can let a length be chosen. */
+  /** A length can let a seal enter next, and a pass can make a copy ready. */
   private void advanceTails() {
     int passes;
     do {
       passes = advanced.size();
-      tails.advance(statuses::served, listings::changed);
+      feeding.advance(statuses::served, listings::changed);
       advanceCollections();
     } while (advanced.size() > passes);
     tailReads.advance();
@@ -290,7 +298,7 @@ public final class Planner {
         runtime.advance(statuses::served);
         allocator.advance(runtime);
         sessions.publish(runtime);
-        tails.passed(runtime);
+
         wakes.passed(runtime);
         runtimes.passed(runtime);
         advanced.add(runtime);
@@ -312,6 +320,7 @@ public final class Planner {
   private void tick() {
     state.tick();
     sessions.tick();
+    feeding.tick();
     runtimes.retire(this::retiring);
     runtimes.tick();
     wakes.tick();

@@ -61,6 +61,7 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
     ChangeRules.check(
         planner.catalog(), state, call.change(), superseded, planner.uploads().floorFor(call));
     FlushRules.requireSameEntries(state, call);
+    requireServedOrCapped(runtime, call.change());
     CatalogRecord.Saved saved = CallRules.saved(state.spec(), call).countingAs(Written.by(call));
     if (call.change() instanceof Change.Seal seal) {
       List<Content> segments = Alterations.loadedFor(state, seal);
@@ -139,6 +140,19 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
       throw new TidemarkException(
           ErrorCode.BACKLOG,
           "the collection was published, rolled back, restored or created again while the matches were sought; nothing was deleted, so send the call again");
+    }
+  }
+
+  /**
+   * A job that was to make a seal may end once its ceiling has been lifted. Its entries would then
+   * pass for the tail's front, and the next ceiling could lie beneath them ({@code CeilingsTest}).
+   */
+  private static void requireServedOrCapped(CollectionRuntime runtime, Change change) {
+    if (change instanceof Change.Flush flush
+        && flush.cut() == null
+        && flush.last() > runtime.replicas().served().length()
+        && !runtime.state().tail().isCapped()) {
+      throw new TidemarkException(ErrorCode.CONFLICT, "these writes are about to be served");
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.core.planner;
 
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.status.Statuses;
@@ -37,13 +36,12 @@ final class TailReads {
       Consumer<TidemarkException> refuse) {}
 
   private final PlannerState planner;
-  private final Tails tails;
+
   private final List<Read> waiting = new ArrayList<>();
   private final Shares places = new Shares(MAX_WAITING);
 
-  TailReads(PlannerState planner, Tails tails) {
+  TailReads(PlannerState planner) {
     this.planner = planner;
-    this.tails = tails;
   }
 
   /**
@@ -54,10 +52,10 @@ final class TailReads {
     BooleanSupplier isReady =
         () -> {
           boolean ready =
-              !runtime.state().tail().hasServed()
+              !collection.servedTail().hasServed()
                   || Statuses.rows(runtime) != null
                   || !collection.isCoveredBy(collection.inSync());
-          tails.count(runtime, !ready);
+          collection.lengths().count(!ready);
           return ready;
         };
     await(
@@ -65,7 +63,7 @@ final class TailReads {
         isReady,
         COUNT_MS,
         () -> {
-          tails.count(runtime, false);
+          collection.lengths().count(false);
           answer.run();
         },
         refuse);
@@ -143,7 +141,7 @@ final class TailReads {
 
   private boolean tryEnd(Read read) {
     if (read.runtime().replicas().isDropped()) {
-      tails.count(read.runtime(), false);
+
       read.refuse()
           .accept(
               new TidemarkException(

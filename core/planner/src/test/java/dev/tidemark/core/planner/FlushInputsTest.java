@@ -38,7 +38,7 @@ class FlushInputsTest {
       var lines = new ShardLines(0, new byte[10], 1, 0, 0, 0);
       rig.call(Call.Append.of(rig.state("shop").spec(), write, List.of(lines)));
     }
-    leadAfter(new CatalogRecord.TailPromoted("shop", 1, null));
+    leadAfter(new CatalogRecord.CeilingSet("shop", 1, rig.state("shop").served().version() - 2));
   }
 
   @Test
@@ -72,7 +72,7 @@ class FlushInputsTest {
   void anEarlierLeadersFlushDoesNotBringTheSealedEntryAgain() {
     ToPeer.Work ofAll = flushOf(rig.state("shop").tail().entries());
     sealTheSecond();
-    leadAfter(new CatalogRecord.TailPromoted("shop", 3, null));
+    leadAfter(new CatalogRecord.Skipped("shop", List.of(), 3));
 
     assertRefused(ofAll);
     finish(flushOf(rig.state("shop").tail().entries()));

@@ -67,7 +67,7 @@ class StatusWaitsTest {
     var lines = List.of(new ShardLines(0, new byte[100], 1, 0, 0, 0));
     var write = new Call.Write("key", 1, rig.log.token());
     long change = rig.call(Call.Append.of(rig.state("shop").spec(), write, lines)).change();
-    var served = new CatalogRecord.TailPromoted("shop", change, null);
+    var served = new CatalogRecord.Skipped("shop", List.of(), change);
     rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(served)));
     var next = new Rig(rig.log);
     next.addNodes(1, 100 * MB);

@@ -142,7 +142,7 @@ class TailRoomTest {
   /** Fake nodes hold no tails, so the entry is put in service in the log, for the next planner. */
   private void serveInTail(ShardLines lines) {
     long change = rig.call(append(rig.state("shop").spec(), lines)).change();
-    var served = new CatalogRecord.TailPromoted("shop", change, null);
+    var served = new CatalogRecord.Skipped("shop", List.of(), change);
     rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(served)));
     rig = new Rig(rig.log);
     rig.addNodes(1, 500 * MB);

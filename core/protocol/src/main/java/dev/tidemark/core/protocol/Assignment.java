@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param entry false once the node is to stop admitting searches
  * @param nextSpec the definition of next, if that opens another edition
  * @param served what is in service on {@code current}, unless that has never had a tail
+ * @param unreached whether some shard may lack that length. An entry then keeps its own, unless it
+ *     is offered a route.
  */
 public record Assignment(
     String collection,
@@ -32,7 +34,23 @@ public record Assignment(
     @Nullable Route offer,
     boolean entry,
     @Nullable CollectionSpec nextSpec,
-    @Nullable Served served) {
+    @Nullable Served served,
+    boolean unreached) {
+
+  /** One whose length the copies have reached. */
+  public Assignment(
+      String collection,
+      @Nullable CollectionSpec spec,
+      VersionDelta current,
+      @Nullable VersionDelta next,
+      List<SliceId> slices,
+      List<Staged> staged,
+      @Nullable Route offer,
+      boolean entry,
+      @Nullable CollectionSpec nextSpec,
+      @Nullable Served served) {
+    this(collection, spec, current, next, slices, staged, offer, entry, nextSpec, served, false);
+  }
 
   /** One whose next, if any, is of current's edition, and that has no tail. */
   public Assignment(

@@ -79,7 +79,7 @@ final class CriticalPath {
     }
   }
 
-  /** An entry is sent once it is committed, and the writes before it are in service. */
+  /** An entry is sent once it is committed, and the seals before it are in service. */
   private @Nullable Round awaitLength() {
     Round own = timeline.lengths.of(seal.change);
     long askedAt = own == null ? now : own.askedAt;
@@ -87,7 +87,7 @@ final class CriticalPath {
       until(Math.min(askedAt, seal.saved.fullSince()), Stage.QUEUE, self);
     }
     until(Math.min(askedAt, seal.answeredAt), Stage.COMMIT, self);
-    awaitPromotion(timeline.lengths.before(seal.change), askedAt);
+
     timeline.rounds.reversed().values().stream()
         .filter(base -> base.through < seal.change && base.askedAt < askedAt)
         .findFirst()
@@ -101,13 +101,11 @@ final class CriticalPath {
     return own;
   }
 
-  private void awaitPromotion(@Nullable Round earlier, long latest) {
-    if (earlier != null) {
-      until(
-          Math.min(latest, earlier.promotion == null ? now : earlier.promotion.at()),
-          Stage.BEHIND,
-          earlier.straggler().orElse(self));
-    }
+  private void awaitPromotion(Round earlier, long latest) {
+    until(
+        Math.min(latest, earlier.promotion == null ? now : earlier.promotion.at()),
+        Stage.BEHIND,
+        earlier.straggler().orElse(self));
   }
 
   private @Nullable Round awaitVersion() {

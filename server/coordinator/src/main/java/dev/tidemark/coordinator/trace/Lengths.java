@@ -2,9 +2,11 @@ package dev.tidemark.coordinator.trace;
 
 import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.wire.TraceNotes;
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The ways of one tail's recent lengths, from next to served. */
@@ -21,34 +23,31 @@ final class Lengths {
 
   /** A node notes no times for a length, so all that it took counts as opening. */
   void readable(String node, TailProgress progress, long at) {
-    Round round = rounds.get(progress.readable());
-    if (round != null) {
+    for (Round round : unofferedThrough(progress.readable())) {
       round.loaded(
           node, new TraceNotes.Loaded(progress.collection(), 0, 0, at - round.askedAt), at);
     }
   }
 
-  void promoted(long length, Append append) {
-    // These were steps towards it, or were abandoned.
-    rounds.subMap(Math.min(promoted, length), false, length, false).clear();
-    promoted = length;
-    rounds.computeIfAbsent(length, _ -> new Round(length, append.at())).promotion = append;
+  /** A command has named a length as current. That takes no record, and so no time in the log. */
+  void offered(long length, long at) {
+    if (length > promoted) {
+      rounds.computeIfAbsent(length, _ -> new Round(length, at));
+      for (Round round : unofferedThrough(length)) {
+        round.promotion = new Append(at, at, CompletableFuture.completedFuture(at));
+        round.announcedAt = at;
+      }
+      promoted = length;
+    }
   }
 
-  void announced(long length, long at) {
-    Round round = rounds.get(length);
-    if (round != null) {
-      round.announcedAt = Math.min(round.announcedAt, at);
-    }
+  private Collection<Round> unofferedThrough(long length) {
+    return rounds.subMap(promoted, false, Math.max(promoted, length), true).values();
   }
 
   /** The round that has an entry, if it has begun. */
   @Nullable Round of(long change) {
     return valueOf(rounds.ceilingEntry(change));
-  }
-
-  @Nullable Round before(long change) {
-    return valueOf(rounds.lowerEntry(change));
   }
 
   private static @Nullable Round valueOf(Map.@Nullable Entry<Long, Round> entry) {

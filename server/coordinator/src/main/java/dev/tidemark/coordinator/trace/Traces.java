@@ -84,9 +84,6 @@ final class Traces {
         unanswered.put(seal.segments(), append);
       } else if (record instanceof CatalogRecord.Appended write) {
         unanswered.put(write.lines(), append);
-      } else if (record instanceof CatalogRecord.TailPromoted promoted) {
-        timeline(promoted.collection()).lengths.promoted(promoted.length(), append);
-        timeline(promoted.collection()).becameCurrent(promoted.length(), at);
       } else if (record instanceof CatalogRecord.Skipped skipped) {
         timeline(skipped.collection()).becameCurrent(skipped.length(), at);
         skipped
@@ -151,7 +148,8 @@ final class Traces {
           timeline(news.collection()).lengths.sent(peer, entries.through(), at);
         } else if (news instanceof TailNews.Promoted promoted) {
           Timeline timeline = timeline(news.collection());
-          timeline.lengths.announced(promoted.served().length(), at);
+          timeline.lengths.offered(promoted.served().length(), at);
+          timeline.becameCurrent(promoted.served().length(), at);
           node.announced.add(new Announced(command.sequence(), at, timeline, promoted.served()));
         }
       }

@@ -2,7 +2,6 @@ package dev.tidemark.coordinator.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LengthsTest {
@@ -11,7 +10,7 @@ class LengthsTest {
     var lengths = new Lengths();
     for (long length = 1; length <= 3; length++) {
       lengths.sent("n1", length, 100 * length);
-      lengths.promoted(length, new Append(0, 100 * length + 10, new CompletableFuture<>()));
+      lengths.offered(length, 100 * length + 10);
     }
 
     assertThat(lengths.of(1).askedAt).isEqualTo(100);

@@ -106,13 +106,34 @@ public record CollectionState(
         backedUp);
   }
 
-  /** Current with the part of the tail that is in service. */
+  /**
+   * Current with the part of the tail that is released. Only a leader knows what it has offered.
+   */
   public Served served() {
     return new Served(
         current.number(),
         Math.max(current.number(), tail.version()),
         Math.max(current.through(), tail.length()),
         tail.length());
+  }
+
+  /** The longest length of its tail that passes no waiting seal or definition. */
+  public long longestTail() {
+    return longestTail(spec, current, waiting, tail);
+  }
+
+  /** A write may name a field that current still lacks. */
+  public static long longestTail(
+      CollectionSpec spec, Version current, List<Waiting> waiting, Tail tail) {
+    if (!newest(spec, waiting).definition().equals(current.definition())) {
+      return tail.length();
+    }
+    for (Waiting change : waiting) {
+      if (change instanceof Waiting.Seal) {
+        return tail.log().lastThrough(change.number());
+      }
+    }
+    return tail.log().last();
   }
 
   /** The entries that came before one of current's seals, and so count among its segments. */

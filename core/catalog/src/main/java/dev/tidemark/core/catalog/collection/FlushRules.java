@@ -17,7 +17,7 @@ import java.util.List;
  * <ul>
  *   <li>the start of the tail, all in service. The flush is then a compaction, and only then may it
  *       replace segments too;
- *   <li>a run in one stretch, none in service. It is then a seal;
+ *   <li>a run in one stretch, all above a ceiling. It is then a seal;
  *   <li>a {@link TailCut} in a checkpoint, or in the rows that a draft starts from.
  * </ul>
  */
@@ -38,6 +38,7 @@ public final class FlushRules {
     return flush.last() <= tail.length()
         ? flush.first() == tail.log().first() && !isUnderWay(state)
         : flush.inputs().isEmpty()
+            && tail.isCapped()
             && flush.first() > tail.length()
             && run.getFirst().stretch() == run.getLast().stretch();
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.core.catalog.collection;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntry;
@@ -11,13 +13,24 @@ import java.util.stream.Stream;
 /**
  * A collection's small writes that are in no segment of current.
  *
+ * <p>Applying the log <em>releases</em> each entry that passes no waiting seal or definition, and
+ * gives it a version. A leader may offer any released length, and logs nothing for that. A
+ * <em>ceiling</em> takes back the lengths that no leader has offered, and stops the releases until
+ * it is lifted. A tail begins with one, as those of earlier releases always have.
+ *
  * @param entries the stored form of its {@link #log}, which only the codec reads
- * @param length the number of the last entry that was put in service, flushed since or not
+ * @param length the number of the last entry that has been released, flushed since or not
  * @param version the number that was given out with that length, or with a base beneath it
  * @param measured the last report of each set of shards that a node has built, newest first
+ * @param uncapped false while {@code length} is a ceiling
  */
-public record Tail(List<TailEntry> entries, long length, long version, List<Measure> measured) {
-  public static final Tail EMPTY = new Tail(List.of(), 0, 0, List.of());
+public record Tail(
+    List<TailEntry> entries,
+    long length,
+    long version,
+    List<Measure> measured,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uncapped) {
+  public static final Tail EMPTY = new Tail(List.of(), 0, 0, List.of(), false);
 
   /**
    * What a node took for the lines of just these shards.
@@ -76,12 +89,22 @@ public record Tail(List<TailEntry> entries, long length, long version, List<Meas
   }
 
   public Tail promoted(long newLength, long newVersion) {
-    return new Tail(entries, newLength, newVersion, measured);
+    return new Tail(entries, newLength, newVersion, measured, uncapped);
+  }
+
+  @JsonIgnore
+  public boolean isCapped() {
+    return !uncapped;
+  }
+
+  public Tail capped(boolean capped) {
+    return new Tail(entries, length, version, measured, !capped);
   }
 
   public Tail with(Measure newest) {
     Stream<Measure> others = measured.stream().filter(old -> !old.shards().equals(newest.shards()));
-    return new Tail(entries, length, version, Stream.concat(Stream.of(newest), others).toList());
+    return new Tail(
+        entries, length, version, Stream.concat(Stream.of(newest), others).toList(), uncapped);
   }
 
   public Tail trimmed(long flushed) {
@@ -89,7 +112,7 @@ public record Tail(List<TailEntry> entries, long length, long version, List<Meas
       return this;
     }
     List<Measure> left = measured.stream().filter(each -> each.through() > flushed).toList();
-    return new Tail(log().trim(flushed).readAll(), length, version, left);
+    return new Tail(log().trim(flushed).readAll(), length, version, left, uncapped);
   }
 
   public Tail withoutUnserved() {
@@ -112,6 +135,6 @@ public record Tail(List<TailEntry> entries, long length, long version, List<Meas
   }
 
   private Tail with(List<TailEntry> others) {
-    return new Tail(others, length, version, measured);
+    return new Tail(others, length, version, measured, uncapped);
   }
 }

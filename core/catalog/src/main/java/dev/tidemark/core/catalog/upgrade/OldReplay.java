@@ -134,6 +134,8 @@ record OldReplay(Catalog catalog, int format) {
   /** Planners up to 0.6.0 still served the drafts and stranded writes of far earlier releases. */
   private void atLevel2(CatalogRecord record) {
     switch (record) {
+      case CatalogRecord.TailPromoted r ->
+          edit(r.collection(), edit -> edit.promoteTail(r.length(), r.leaders()));
       case CatalogRecord.Staged r when r.withStranded() -> {
         catalog.replay(r);
         addStranded(r.name());

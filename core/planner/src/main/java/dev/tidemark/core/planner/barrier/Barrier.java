@@ -58,6 +58,7 @@ public final class Barrier {
 
   private @Nullable Offered latest;
   private boolean latestIsOfThisPass;
+  private boolean awaitsLength;
 
   /** Whether some object is held for nothing but a pin, as of the last pass. */
   private boolean pinsHoldMemory;
@@ -126,16 +127,28 @@ public final class Barrier {
     Offered offer = latest();
     Route route = offer.route();
     Pin has = reader.admitting();
-    // A node that the planner cannot hear may still serve the entry, so keep a route to it.
-    if (has != null
-        && has.version() >= route.version()
-        && !evenIfIncomplete
-        && !collection.isCoveredBy(ReplicaState::isInSync)) {
+    if (has != null && !evenIfIncomplete && keepsItsRoute(has.version() >= route.version())) {
       return null;
     }
     readers.offer(reader, offer.pin());
     routes.put(route.id(), offer);
     return route;
+  }
+
+  /**
+   * A node that the planner cannot hear may still serve the entry, so it keeps a route to that. And
+   * an offer brings current's length, so it waits for the copies that are about to hold that.
+   */
+  private boolean keepsItsRoute(boolean isOfCurrent) {
+    boolean reached = collection.lengths().isReached();
+    awaitsLength |= !reached;
+    return (isOfCurrent || !reached)
+        && (collection.isCoveredBy(ReplicaState::isInSync) ? !reached : isOfCurrent);
+  }
+
+  /** Whether an entry may get a route once the copies have reached current's length. */
+  public boolean awaitsLength() {
+    return awaitsLength;
   }
 
   /** It is worked out once in each pass, however many entries ask. */
@@ -174,6 +187,7 @@ public final class Barrier {
    */
   public void retain(List<Waiting> staged) {
     latestIsOfThisPass = false;
+    awaitsLength &= !collection.lengths().isReached();
     Set<Pin> pins = readers.pinned();
     routes.values().removeIf(each -> !pins.contains(each.pin()));
     CollectionState state = collection.state();

@@ -44,7 +44,7 @@ public final class PushBack {
     List<Waiting.Seal> seals = collection.backlog().seals();
     boolean slowAnyway =
         collection.now()
-                    - Math.max(runtime.promotion().promotedAt(), runtime.lengths().promotedAt())
+                    - Math.max(runtime.promotion().promotedAt(), collection.lengths().promotedAt())
                 > LONG_LOAD_MS
             || collection.listenedMs() < LONG_LOAD_MS
             || collection.isWaking();

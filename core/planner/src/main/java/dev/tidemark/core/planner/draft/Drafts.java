@@ -10,7 +10,6 @@ import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.residency.Wakes;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
-import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
@@ -62,7 +61,6 @@ public final class Drafts {
       Runtimes runtimes,
       Statuses statuses,
       Jobs jobs,
-      Tails tails,
       Wakes wakes,
       Consumer<CollectionRuntime> drop) {
     this.wakes = wakes;
@@ -74,7 +72,7 @@ public final class Drafts {
     this.checkpoints = new Checkpoints(planner, runtimes);
     this.carryOver = new CarryOver(planner, runtimes);
     this.feed = new SinceForkFeed(planner, runtimes, carryOver);
-    this.publishes = new Publishes(carryOver, feed, checkpoints, jobs, tails, drop);
+    this.publishes = new Publishes(carryOver, feed, checkpoints, jobs, drop);
     this.rollbacks = new Rollbacks(planner, runtimes, checkpoints, drop);
     runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(feed::watch);
   }

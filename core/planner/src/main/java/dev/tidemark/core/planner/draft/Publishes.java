@@ -8,7 +8,6 @@ import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.session.Tails;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
@@ -52,7 +51,7 @@ final class Publishes {
 
   private final CarryOver carryOver;
   private final SinceForkFeed feed;
-  private final Tails tails;
+
   private final Checkpoints checkpoints;
   private final Jobs jobs;
   private final Consumer<CollectionRuntime> drop;
@@ -68,11 +67,10 @@ final class Publishes {
       SinceForkFeed feed,
       Checkpoints checkpoints,
       Jobs jobs,
-      Tails tails,
       Consumer<CollectionRuntime> drop) {
     this.carryOver = carryOver;
     this.feed = feed;
-    this.tails = tails;
+
     this.checkpoints = checkpoints;
     this.jobs = jobs;
     this.drop = drop;
@@ -94,7 +92,7 @@ final class Publishes {
   void ended(Pending call) {
     CollectionRuntime collection = counting.remove(call);
     if (collection != null) {
-      tails.count(collection, false);
+      collection.replicas().lengths().count(false);
     }
   }
 
@@ -114,7 +112,7 @@ final class Publishes {
       feed.catchUp(draft);
     }
     counting.put(waiting, checks.collection());
-    tails.count(checks.collection(), true);
+    checks.collection().replicas().lengths().count(true);
     boolean prepared = carryOver.prepare(checks);
     checks.checkAtOnce(); // The collection's definition may only now have been found to conflict.
     Drafts.requireNoBadFile(
@@ -211,7 +209,7 @@ final class Publishes {
 
   /** A busy copy builds its tail, and so counts its rows, only when it is asked to. */
   private static boolean isBeingCounted(CollectionRuntime runtime) {
-    return runtime.state().tail().hasServed()
+    return runtime.replicas().servedTail().hasServed()
         && Statuses.rows(runtime) == null
         && runtime.replicas().isCoveredBy(runtime.replicas().inSync());
   }

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  *       its summary. While writes are refused, any are.
  * </ul>
  *
- * Entries that cannot be put in service become a seal, which can wait for room, say what it lacks,
- * and be merged with later deletes.
+ * Entries that stay above a ceiling become a seal, which can wait for room, say what it lacks, and
+ * be merged with later deletes.
  */
 public final class Flushes {
   /** A tail that gets a write every three seconds then costs an upload for each two hundred. */
@@ -123,7 +123,7 @@ public final class Flushes {
 
   /** Has all that is in service now flushed. */
   public void want() {
-    wantThrough(collection.state().tail().length());
+    wantThrough(collection.served().length());
   }
 
   /** Has the entries up to a change flushed, once they are in service. */
@@ -176,7 +176,7 @@ public final class Flushes {
       BuildRules rules, List<TailEntry> entries, List<Job> running) {
     Tail tail = collection.state().tail();
     long last = entries.getLast().change();
-    if (last > tail.length() || !(isLarge() || compaction.lacksRoom())) {
+    if (last > collection.served().length() || !(isLarge() || compaction.lacksRoom())) {
       return null;
     }
     long charge = footprint.tail().of(collection.allShards()) * entries.size() / tail.log().count();
@@ -226,8 +226,8 @@ public final class Flushes {
   }
 
   private List<TailEntry> dueEntries() {
-    Tail tail = collection.state().tail();
-    if (collection.tailLagMs() >= Timing.STALL_MS) {
+    Tail tail = collection.servedTail();
+    if (tail.isCapped() && collection.tailLagMs() >= Timing.STALL_MS) {
       long stretch = tail.unserved().getFirst().stretch();
       return tail.unserved().stream().takeWhile(entry -> entry.stretch() == stretch).toList();
     }
@@ -237,7 +237,7 @@ public final class Flushes {
   /** Whether the entries that are in service should be flushed. */
   private boolean isDue() {
     CollectionState state = collection.state();
-    if (!state.tail().hasServed()) {
+    if (!collection.servedTail().hasServed()) {
       return false;
     }
     long first = state.tail().log().first();
@@ -287,7 +287,7 @@ public final class Flushes {
   boolean canMakeRoom(List<Job> running) {
     return !isFlushing(running)
         && collection.state().opening() == null
-        && collection.state().tail().hasServed();
+        && collection.servedTail().hasServed();
   }
 
   void makeRoom() {
@@ -355,7 +355,7 @@ public final class Flushes {
       cramped = false;
       inherited = false;
       begunAt = collection.now();
-      wanted = Math.max(wanted, collection.state().tail().length());
+      wanted = Math.max(wanted, collection.served().length());
       oldestAt = collection.waitingEntries() == 0 ? NONE : collection.now();
     }
   }

@@ -89,7 +89,7 @@ public final class Promotion {
       if (slow && !isCovered(seal)) {
         break;
       }
-      if (collection.state().tail().waitsBefore(seal.number())) {
+      if (collection.servedTail().waitsBefore(seal.number())) {
         break;
       }
       step.add(seal.number());
@@ -103,7 +103,7 @@ public final class Promotion {
   }
 
   @SuppressWarnings("ReferenceEquality") // It spares each pass a comparison of all the fields.
-  boolean awaitsDefinition() {
+  private boolean awaitsDefinition() {
     CollectionState state = collection.state();
     if (state.spec() == servedSpec || state.opening() != null) {
       return false;

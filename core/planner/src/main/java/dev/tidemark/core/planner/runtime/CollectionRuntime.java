@@ -21,7 +21,6 @@ import dev.tidemark.core.planner.memory.TailAdmission;
 import dev.tidemark.core.planner.memory.WriteAdmission;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.promotion.Promotion;
-import dev.tidemark.core.planner.promotion.TailPromotion;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
@@ -41,7 +40,6 @@ public record CollectionRuntime(
     WriteAdmission writes,
     WriteGate gate,
     Promotion promotion,
-    TailPromotion lengths,
     Losses losses,
     Barrier barrier,
     Compaction compaction,
@@ -84,7 +82,6 @@ public record CollectionRuntime(
             writes,
             new TailAdmission(replicas, reservations.footprint(), ledgers)),
         promotion,
-        new TailPromotion(replicas, promotion),
         losses,
         barrier,
         compaction,
@@ -115,7 +112,7 @@ public record CollectionRuntime(
       giveWay();
       serving = false;
     }
-    lengths.abandonIfReplaced();
+
     losses.handle();
     losses.discardOvertaken();
     promotion.promote(served);
@@ -197,7 +194,7 @@ public record CollectionRuntime(
     barrier.reported(replica, holding);
     if (holding != null) {
       compaction.reported(holding.waste());
-      if (!state().tail().hasServed()) {
+      if (!replicas.servedTail().hasServed()) {
         holding.rows().forEach(rows -> replicas.ignoredLines().reported(rows.ignored()));
       }
     }

@@ -106,7 +106,7 @@ public final class Unloaded {
     skipReplacements(cause);
     if (cause != Cause.NO_COPY) {
       skipWrites();
-    } else if (collection.state().tail().hasServed()) {
+    } else if (collection.servedTail().hasServed()) {
       jobs.flushes().want();
     }
     evictedPatchBytes += admission.takeEvictedPatchBytes();
@@ -213,14 +213,16 @@ public final class Unloaded {
               .lastThrough(seals.isEmpty() ? state.counters().change() : seals.getFirst().number());
       List<Waiting.Seal> ready =
           seals.stream()
-              .takeWhile(seal -> state.mayLoad(seal) && !state.tail().waitsBefore(seal.number()))
+              .takeWhile(
+                  seal ->
+                      state.mayLoad(seal) && !collection.servedTail().waitsBefore(seal.number()))
               .takeWhile(seal -> !awaitsEngine(seal))
               .toList();
       if (!ready.isEmpty() || (state.opening() == null && state.awaitsDefinition())) {
         skip(ready, 0);
-      } else if (length > state.tail().length()) {
+      } else if (length > collection.served().length()) {
         skip(List.of(), length);
-        collection.takeServedEntries(_ -> {});
+
       } else {
         return;
       }

@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,7 @@ final class Assignments {
     }
     Version base =
         last == null ? null : isSame(last.next(), current) ? last.next() : last.current();
+    Served served = runtime.replicas().served();
     return new Assignment(
         runtime.name(),
         last != null && last.spec().equals(state.spec()) ? null : state.spec(),
@@ -86,7 +88,8 @@ final class Assignments {
         offer,
         told.entry(),
         next == null || state.opening() == null ? null : state.newestSpec(),
-        state.tail().length() == 0 ? null : state.served());
+        served.length() == 0 ? null : served,
+        !runtime.replicas().lengths().isReached());
   }
 
   private static boolean isSame(@Nullable Version a, Version b) {

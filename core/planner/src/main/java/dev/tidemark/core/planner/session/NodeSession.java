@@ -4,7 +4,6 @@ import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Session;
-import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,7 +17,7 @@ final class NodeSession {
   final Session id;
 
   final List<Assignment> assignments = new ArrayList<>();
-  final List<TailNews> tails = new ArrayList<>();
+
   final Set<String> released = new LinkedHashSet<>();
   final Set<StoredObject> restore = new LinkedHashSet<>();
 
@@ -27,9 +26,6 @@ final class NodeSession {
 
   /** Whether it has something to be told. */
   boolean touched;
-
-  /** The lines among {@link #tails}. */
-  long tailBytes;
 
   /** Whether a node that is starting may be ready, and until then the copies that it waits for. */
   boolean mayBeReady;

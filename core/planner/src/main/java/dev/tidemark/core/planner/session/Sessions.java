@@ -17,7 +17,6 @@ import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;
-import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.StoredObject;
@@ -41,6 +40,7 @@ public final class Sessions {
   private final Runtimes runtimes;
   private final RoutingTableDiff routing;
   private final Readiness readiness;
+  private final Feeding feeding;
   private final PrefetchNews prefetches;
   private final BiConsumer<String, ToPeer> sendNow;
   private final ByNode<Caller> callers = new ByNode<>();
@@ -60,6 +60,7 @@ public final class Sessions {
       PlannerState planner,
       Runtimes runtimes,
       Workers workers,
+      Feeding feeding,
       BiConsumer<String, ToPeer> sendNow) {
     this.planner = planner;
     this.runtimes = runtimes;
@@ -67,6 +68,7 @@ public final class Sessions {
 
     this.prefetches = new PrefetchNews(sendNow);
     this.readiness = new Readiness(planner, runtimes);
+    this.feeding = feeding;
     this.sendNow = sendNow;
   }
 
@@ -100,13 +102,12 @@ public final class Sessions {
     }
   }
 
-  /** Says whether a report is the very next of its session, and then counts it. */
-  boolean takes(String peer, FromPeer.TailReport report) {
+  public void report(String peer, FromPeer.TailReport report) {
     NodeSession session = expecting(peer, report.session(), report.sequence());
     if (session != null) {
       session.nextReport++;
+      feeding.report(peer, report);
     }
-    return session != null;
   }
 
   /** The session whose next report this is, if there is one. A gap opens another. */
@@ -121,21 +122,6 @@ public final class Sessions {
       return null;
     }
     return id.equals(session.id) && sequence == session.nextReport ? session : null;
-  }
-
-  /** Adds news that has so many bytes of lines to a node's next command, if it is live. */
-  void tell(NodeState node, TailNews news, long bytes) {
-    NodeSession session = node.isLive() ? sessions.get(node) : null;
-    if (session != null) {
-      session.tails.add(news);
-      session.tailBytes += bytes;
-      touch(session);
-    }
-  }
-
-  /** The bytes of lines that its next command has so far. */
-  long tailBytesFor(NodeState node) {
-    return Objects.requireNonNull(sessions.get(node)).tailBytes;
   }
 
   private void open(NodeState node) {
@@ -157,11 +143,13 @@ public final class Sessions {
   /** The node's pins stay until they are reported again, or expire. */
   public void close(NodeState node) {
     sessions.remove(node);
+    planner.feeder().disconnect(node.id());
     node.fellSilent();
   }
 
   public void forget(NodeState node) {
     sessions.remove(node);
+    planner.feeder().disconnect(node.id());
     callers.remove(node);
   }
 
@@ -177,6 +165,7 @@ public final class Sessions {
       session.directoryRevision = report.directoryRevision();
       forgetPins(node);
       begun.add(session);
+      planner.feeder().connect(node.id(), () -> touch(session));
     }
     for (String name : report.emptied()) {
       runtimes
@@ -196,6 +185,7 @@ public final class Sessions {
           runtime.replicas().wake();
         }
         runtime.reported(replica, holding);
+        feeding.review(runtime.replicas());
         if (!runtime.replicas().isDue() && runtime.barrier().mayOffer(replica)) {
           singles.add(replica);
         }
@@ -242,6 +232,7 @@ public final class Sessions {
 
     prefetches.note(runtime);
     routing.note(runtime.replicas());
+    feeding.review(runtime.replicas());
     for (ReplicaState replica : runtime.replicas().replicas()) {
       publish(runtime, replica);
     }
@@ -291,6 +282,9 @@ public final class Sessions {
           replica,
           () -> {
             slices.forEach(slice -> slice.askedIn(session.nextCommand));
+            if (!activation.isTold()) {
+              feeding.review(replica.collection());
+            }
             activation.toldIn(session.nextCommand);
             if (assignment.offer() != null) {
               runtime.barrier().offeredIn(replica, session.nextCommand);
@@ -314,7 +308,7 @@ public final class Sessions {
           told.command(Long.MAX_VALUE);
           session.assignments.removeIf(
               assignment -> assignment.collection().equals(runtime.name()));
-          session.tails.removeIf(news -> news.collection().equals(runtime.name()));
+          planner.feeder().withdraw(session.node.id(), runtime.name());
           session.released.add(runtime.name());
         });
   }
@@ -396,9 +390,9 @@ public final class Sessions {
                 drain(session.released),
                 drain(session.restore),
                 routing.updateFor(session),
-                drain(session.tails),
+                planner.feeder().takeFrame(session.node.id()),
                 session.node.isStarting() && !session.mayBeReady));
-        session.tailBytes = 0;
+
         session.sentAt = planner.now();
       }
     }

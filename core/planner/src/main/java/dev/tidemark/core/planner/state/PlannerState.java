@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.output.OutputBuffer;
+import dev.tidemark.core.planner.feed.Feeder;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -20,6 +21,7 @@ public final class PlannerState {
   private final OutputBuffer output;
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final Agenda agenda = new Agenda();
+  private final Feeder feeder = new Feeder();
   private final UnusedFiles garbage;
   private final JobUploads uploads;
   private final CatalogHeap heap;
@@ -97,6 +99,10 @@ public final class PlannerState {
 
   public Agenda agenda() {
     return agenda;
+  }
+
+  public Feeder feeder() {
+    return feeder;
   }
 
   public CatalogHeap heap() {

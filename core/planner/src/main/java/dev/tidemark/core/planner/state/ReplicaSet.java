@@ -3,10 +3,13 @@ package dev.tidemark.core.planner.state;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Placement;
+import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.planner.feed.Lengths;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,8 +23,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +36,7 @@ public final class ReplicaSet {
 
   private final Map<Long, Long> savedAt = new HashMap<>();
 
-  /** When a tail entry was saved, as far as this planner knows. */
-  private record Appended(long change, long at) {}
-
-  /** Those that are not in service yet, oldest first. */
-  private final Deque<Appended> appended = new ArrayDeque<>(0);
-
+  private final Lengths lengths;
   private final IgnoredLineCount ignoredLines = new IgnoredLineCount();
 
   private ShardSet allShards;
@@ -81,12 +77,9 @@ public final class ReplicaSet {
     this.planner = planner;
     state = planner.catalog().collection(name).orElseThrow();
     allShards = state.spec().allShards();
+    lengths = planner.feeder().follow(state, planner.now());
     assignRoles();
     state.waiting().forEach(change -> savedAt.put(change.number(), planner.now()));
-    state
-        .tail()
-        .unserved()
-        .forEach(entry -> appended.add(new Appended(entry.change(), planner.now())));
     beginWaking();
     awaitCommit();
   }
@@ -96,8 +89,39 @@ public final class ReplicaSet {
     Invariant.check(!retired, "a runtime that has gone decides nothing");
     if (record instanceof CatalogRecord.OfTail && !isDraft()) {
       recordOfTail(record);
-      return;
+    } else if (changesBase(record) && waitingEntries() > 0 && !state.tail().isCapped()) {
+      setCeiling();
+      apply(record);
+      liftCeiling();
+    } else {
+      apply(record);
     }
+  }
+
+  /**
+   * A base enters service at the current length, which its copies hold, and not at all that the log
+   * has released. And an edition takes the place of the entries above that.
+   */
+  private static boolean changesBase(CatalogRecord record) {
+    return record instanceof CatalogRecord.Promoted
+        || record instanceof CatalogRecord.Skipped
+        || record instanceof CatalogRecord.Published
+        || record instanceof CatalogRecord.RolledBack;
+  }
+
+  /** Takes back the lengths above current. No leader has offered them, and none now can. */
+  public void setCeiling() {
+    apply(new CatalogRecord.CeilingSet(name(), served().length(), served().version()));
+  }
+
+  /** Has the log release entries as they come. A sleeper's stay until a pass skips them. */
+  public void liftCeiling() {
+    if (state.tail().isCapped() && !isAsleep()) {
+      apply(new CatalogRecord.CeilingLifted(name()));
+    }
+  }
+
+  private void apply(CatalogRecord.OfCollection record) {
     planner.garbage().note(this, record, now());
     planner.record(record);
     dropped = record instanceof CatalogRecord.Dropped;
@@ -131,8 +155,13 @@ public final class ReplicaSet {
       }
       savedAt.put(change.number(), now());
     }
-    if (appended.size() > state.tail().unservedCount()) {
-      forgetReplacedEntries();
+    // A seal that has taken the place of some entries has waited as long as they have.
+    savedAt.putAll(lengths.changed(state));
+    if (dropped) {
+      lengths.close();
+    } else if (state.counters().version() > before.counters().version()
+        && !state.tail().isEmpty()) {
+      feedOnceCommitted();
     }
     if (binds(record)) {
       awaitCommit();
@@ -148,45 +177,52 @@ public final class ReplicaSet {
     state = planner.catalog().collection(name()).orElseThrow();
     if (record instanceof CatalogRecord.Appended) {
       touchedAt = now();
-      appended.add(new Appended(state.counters().change(), now()));
-    } else if (record instanceof CatalogRecord.TailPromoted) {
-      awaitCommit();
+      lengths.appended(state, now());
+      feedOnceCommitted();
     }
   }
 
-  /** A seal that has taken the place of some entries has waited as long as they have. */
-  private void forgetReplacedEntries() {
-    Predicate<Appended> isGone = each -> !state.tail().log().has(each.change());
-    appended.stream().filter(isGone).forEach(each -> savedAt.put(each.change(), each.at()));
-    appended.removeIf(isGone);
+  private void feedOnceCommitted() {
+    long change = state.counters().change();
+    long version = state.counters().version();
+    planner.output().afterCommit(() -> lengths.committed(change, version));
   }
 
-  /** Says how long each entry has waited that was put in service since this was last asked. */
-  public void takeServedEntries(LongConsumer waitedMs) {
-    while (!appended.isEmpty() && appended.getFirst().change() <= state.tail().length()) {
-      waitedMs.accept(now() - appended.removeFirst().at());
-    }
+  public Lengths lengths() {
+    return lengths;
+  }
+
+  /** What is in service. The catalog says only what may be. */
+  public Served served() {
+    return lengths.current();
+  }
+
+  /** Its tail, with the length that is in service. */
+  public Tail servedTail() {
+    return state.tail().promoted(served().length(), served().version());
   }
 
   /** How many tail entries are not in service yet. */
   public int waitingEntries() {
-    return appended.size();
+    return lengths.waiting();
   }
 
   /** How long the oldest of those has waited. */
   public long tailLagMs() {
-    return appended.isEmpty() ? 0 : now() - appended.getFirst().at();
+    return lengths.lagMs(now());
   }
 
   /**
    * Whether nodes may hear of a record only from the log. Loading admits nothing, so a seal and its
    * next go to them beside their entry. A failover may lose that one next, so each term leaves out
-   * one number: see {@code verify/spec/early_load.pml}.
+   * one number: see {@code verify/spec/early_load.pml}. Entries take numbers too, and so a next
+   * waits for those before it.
    */
-  private static boolean binds(CatalogRecord.OfCollection record) {
+  private boolean binds(CatalogRecord.OfCollection record) {
     return switch (record) {
       case CatalogRecord.Saved saved -> !(saved.change() instanceof Change.Seal);
-      case CatalogRecord.NextChosen _, CatalogRecord.Retired _ -> false;
+      case CatalogRecord.NextChosen _ -> lengths.hasUncommitted();
+      case CatalogRecord.Retired _ -> false;
       default -> true;
     };
   }
@@ -344,6 +380,7 @@ public final class ReplicaSet {
   /** Its collection is dormant from now on, or has another runtime. */
   public void retire() {
     retired = true;
+    lengths.close();
   }
 
   /** Whether it is still its collection's. Queues may hold one that is not. */
@@ -416,6 +453,7 @@ public final class ReplicaSet {
     replicas.remove(replica.node().id());
     all = List.copyOf(replicas.values());
     replica.node().remove(replica);
+    replica.feed().close();
   }
 
   /** The in-sync set: the active copies that can serve current. */

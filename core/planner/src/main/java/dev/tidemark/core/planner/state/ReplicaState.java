@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.state;
 
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Waiting;
+import dev.tidemark.core.planner.feed.Feed;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
@@ -29,8 +30,8 @@ public final class ReplicaState {
   private final ReplicaSet collection;
   private final NodeState node;
   private final Readers.Reader reader = new Readers.Reader();
+  private final Feed feed;
   private Told told = new Told();
-  private TailFeed feed = new TailFeed();
   private HeldObjects held = new HeldObjects();
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
@@ -53,6 +54,7 @@ public final class ReplicaState {
   ReplicaState(ReplicaSet collection, NodeState node) {
     this.collection = collection;
     this.node = node;
+    feed = collection.lengths().feedOn(node.id());
     activeSince = collection.now();
   }
 
@@ -72,12 +74,8 @@ public final class ReplicaState {
     return told;
   }
 
-  public TailFeed feed() {
+  public Feed feed() {
     return feed;
-  }
-
-  public void restartFeed() {
-    feed = feed.successor();
   }
 
   public HeldObjects held() {
@@ -94,7 +92,7 @@ public final class ReplicaState {
       active = List.copyOf(copies);
       activeSince = collection.now();
       if (!activeShards.equals(Copy.shardsOf(active))) {
-        restartFeed();
+        feed.restart();
       }
       activeShards = Copy.shardsOf(active);
       activation = new Activation(collection.state().counters().version());

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CollectionView(
     CollectionState catalog,
+    Served served,
     State state,
     @Nullable Wait blocked,
     List<Wait> waits,
@@ -50,6 +51,7 @@ public record CollectionView(
   static CollectionView ofDormant(CollectionState state) {
     return new CollectionView(
         state,
+        state.served(),
         State.ASLEEP,
         null,
         List.of(),
@@ -94,7 +96,7 @@ public record CollectionView(
         spec.name(),
         spec.shards(),
         spec.copies(),
-        Target.of(catalog.served()),
+        Target.of(served),
         catalog.next() == null ? null : Target.of(catalog.newest()),
         catalog.counters().seal(),
         state,
@@ -144,7 +146,7 @@ public record CollectionView(
 
   /** Current goes by the number that its answers have. */
   private List<Long> retained() {
-    Served served = catalog.served();
+
     return catalog.versions().stream()
         .map(each -> each.number() == served.base() ? served.version() : each.number())
         .sorted()

@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner.status;
 
 import dev.tidemark.core.catalog.collection.Placement;
-import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
@@ -88,6 +87,7 @@ public final class Statuses {
     Entries.among(live, NodeState::isUnready).forEach(node -> entries.add(node.info().url()));
     return new CollectionView(
         runtime.state(),
+        collection.served(),
         collection.isAsleep() && findings.blocked() == null ? State.ASLEEP : findings.state(),
         findings.blocked(),
         findings.all(),
@@ -108,13 +108,13 @@ public final class Statuses {
 
   private static List<SliceRows> reportedRows(CollectionRuntime runtime) {
     var reports = new ArrayList<SliceRows>();
-    Tail tail = runtime.state().tail();
+    boolean hasTail = runtime.replicas().servedTail().hasServed();
     for (ReplicaState replica : runtime.replicas().replicas()) {
       ReplicaReport report = replica.report();
-      if (!tail.hasServed()) {
+      if (!hasTail) {
         reports.addAll(report == null ? List.of() : report.rows());
       } else {
-        replica.feed().rowsAt(tail.length()).forEach(reports::add);
+        replica.feed().rows().forEach(reports::add);
       }
     }
     return reports;
@@ -130,7 +130,7 @@ public final class Statuses {
     Version current = collection.state().current();
     Version newest = collection.state().newest();
     boolean inSync = replica.canServe(current, copy);
-    long served = inSync ? collection.state().served().version() : 0;
+    long served = inSync ? collection.served().version() : 0;
     long readable = Math.max(served, replica.canServe(newest, copy) ? newest.number() : 0);
     ShardSet leads = replica.shardsAmong(placement.leaders()).intersection(copy.shards());
     CopyState state;
