@@ -31,6 +31,13 @@ public final class HeapAllowance {
     }
   }
 
+  /** For work whose heap is free again once it has ended. */
+  public void requireRoomFor(long bytes) {
+    if (leftBytes < bytes) {
+      throw new Exceeded();
+    }
+  }
+
   public void take(long bytes) {
     leftBytes -= bytes;
     if (leftBytes < 0) {

@@ -7,7 +7,10 @@ import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Phrases;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +86,27 @@ class PhrasesTest {
           .as("%s", text)
           .isEqualTo(terms(analysis, List.of(text.toString())));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"folded", "folded@2", "french", "french@2", "english_folded@2"})
+  void aPhraseOfWordsHasThoseInLowerCaseAsItsTerms(String name) {
+    Analysis analysis = Analysis.named(name);
+    assertThat(analysis.keepsWords()).isTrue();
+    var random = new SplittableRandom(2);
+    int plain = 0;
+    for (int i = 0; i < 30_000; i++) {
+      var text = new StringBuilder();
+      random.ints(random.nextInt(6), 0, BITS.size()).mapToObj(BITS::get).forEach(text::append);
+      byte[] utf8 = text.toString().getBytes(UTF_8);
+      if (Phrases.isOfWords(utf8, 0, utf8.length)) {
+        Stream<String> words = Pattern.compile(" ").splitAsStream(text).filter(it -> !it.isEmpty());
+        assertThat(terms(analysis, List.of(text.toString())))
+            .isEqualTo(words.map(it -> "WORD " + it.toLowerCase(Locale.ROOT)).sorted().toList());
+        plain++;
+      }
+    }
+    assertThat(plain).isGreaterThan(5_000);
   }
 
   private static List<String> terms(Analysis analysis, List<String> texts) {

@@ -156,7 +156,11 @@ public final class Checks {
 
   /** What keeps it from being such a {@link #text}, if anything. */
   static @Nullable String faultOf(String text, int maxBytes) {
-    for (int at = 0; at < text.length(); ) {
+    int at = 0;
+    while (at < text.length() && text.charAt(at) < Character.MIN_SURROGATE) {
+      at++;
+    }
+    while (at < text.length()) {
       int c = text.codePointAt(at);
       if (isSurrogate(c)) {
         return "holds half of a surrogate pair";

@@ -63,6 +63,16 @@ final class PlainLine {
     return items;
   }
 
+  /** Passes over a value. False if it is unusual. */
+  boolean skipValue() {
+    if (!take('"')) {
+      return value() != null;
+    }
+    int close = closingQuote();
+    at = close + 1;
+    return close >= 0;
+  }
+
   private @Nullable Object scalar() {
     return switch (peek()) {
       case '"' -> string();
@@ -115,12 +125,8 @@ final class PlainLine {
 
   /** Where the present string ends, or -1 if it has an escape. */
   private int closingQuote() {
-    for (int next = at; next < end && bytes[next] != '\\'; next++) {
-      if (bytes[next] == '"') {
-        return next;
-      }
-    }
-    return -1;
+    int next = EightBytes.findEither('"', '\\', bytes, at, end);
+    return next < end && bytes[next] == '"' ? next : -1;
   }
 
   private boolean isNext(String name, int length) {

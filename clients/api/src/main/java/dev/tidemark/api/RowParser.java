@@ -5,9 +5,6 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,9 +25,6 @@ import tools.jackson.databind.ObjectReader;
 /** Reads and checks one collection's rows. It is safe to share between threads. */
 public final class RowParser {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-
-  private static final VarHandle EIGHT_BYTES =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   static final String DELETE = "_delete";
   static final String PATCH = "_patch";
@@ -130,19 +124,9 @@ public final class RowParser {
     }
   }
 
-  /** It passes over eight bytes at a time while none of them is a line feed. */
-  private static int endOfLine(byte[] body, int start) {
-    int end = start;
-    for (; end + Long.BYTES <= body.length; end += Long.BYTES) {
-      long others = (long) EIGHT_BYTES.get(body, end) ^ 0x0A0A0A0A0A0A0A0AL;
-      if (((others - 0x0101010101010101L) & ~others & 0x8080808080808080L) != 0) {
-        break;
-      }
-    }
-    while (end < body.length && body[end] != '\n') {
-      end++;
-    }
-    return end;
+  /** The next line feed, or else the end. */
+  public static int endOfLine(byte[] body, int start) {
+    return EightBytes.findEither('\n', '\n', body, start, body.length);
   }
 
   private static boolean isBlank(byte[] body, int start, int end) {
@@ -187,6 +171,43 @@ public final class RowParser {
   public Row storedLine(byte[] bytes, int offset, int length) {
     Row plain = plainLine(new PlainLine(bytes, offset, length));
     return plain != null ? plain : line(RowJson.SAVED_TOKENS, bytes, offset, length);
+  }
+
+  /** The id of the saved line that begins at {@code start}. */
+  public String storedId(byte[] lines, int start) {
+    return plainValue(lines, start, fields.size()) instanceof String id
+        ? id
+        : storedLineAt(lines, start).id();
+  }
+
+  /**
+   * As {@link RowValues#at} for such a line, which is no delete. It reads only as far as it must.
+   */
+  public @Nullable Object storedValue(byte[] lines, int start, int place) {
+    Object plain =
+        fields.get(place).type() == FieldType.VECTOR ? null : plainValue(lines, start, place);
+    return plain != null
+        ? Values.inRow(fields.get(place), plain)
+        : storedLineAt(lines, start).values().at(place);
+  }
+
+  /** All of such a line. */
+  public Row storedLineAt(byte[] lines, int start) {
+    return storedLine(lines, start, endOfLine(lines, start) - start);
+  }
+
+  /** That of one of the {@link #lineNames}. Null if there is none, or it needs the full parser. */
+  private @Nullable Object plainValue(byte[] lines, int start, int wanted) {
+    var in = new PlainLine(lines, start, lines.length - start);
+    for (boolean more = in.take('{'); more; more = in.take(',')) {
+      int place = in.key(lineNames);
+      if (place == wanted) {
+        return in.value();
+      } else if (place < 0 || !in.skipValue()) {
+        break;
+      }
+    }
+    return null;
   }
 
   /** Null if the line needs the full parser. */

@@ -113,6 +113,11 @@ public interface Analysis {
     return new Finished(term, List.of());
   }
 
+  /** Whether the terms of a {@link Phrases#isOfWords phrase of words} are those in lower case. */
+  default boolean keepsWords() {
+    return false;
+  }
+
   /** Whether it makes one word of a size. */
   default boolean joinsSizes() {
     return false;

@@ -54,8 +54,8 @@ final class Analyzers {
     all.put("standard", new LuceneAnalysis(new StandardAnalyzer()));
     all.put("english", new EnglishStems());
     all.put("whitespace", new LuceneAnalysis(new WhitespaceAnalyzer()));
-    all.put("folded", Analysis.FOLDED);
-    all.put(second("folded"), new FoldedWithSizes());
+    all.put("folded", new Folded(false));
+    all.put(second("folded"), new Folded(true));
     LANGUAGES.forEach(
         (name, language) -> {
           all.put(name, new Stemmed(language, name.equals(ENGLISH), false));
@@ -68,14 +68,18 @@ final class Analyzers {
     return new IndexSettings.Text(name, 2).fullName();
   }
 
-  private record FoldedWithSizes() implements Analysis {
+  private record Folded(boolean joinsSizes) implements Analysis {
     @Override
     public void split(String text, Sink sink) {
-      WordSplitter.splitWithSizes(text, sink);
+      if (joinsSizes) {
+        WordSplitter.splitWithSizes(text, sink);
+      } else {
+        WordSplitter.split(text, sink);
+      }
     }
 
     @Override
-    public boolean joinsSizes() {
+    public boolean keepsWords() {
       return true;
     }
   }
@@ -122,6 +126,11 @@ final class Analyzers {
     @Override
     public boolean joinsSizes() {
       return second;
+    }
+
+    @Override
+    public boolean keepsWords() {
+      return true;
     }
 
     @Override

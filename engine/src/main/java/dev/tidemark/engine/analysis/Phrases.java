@@ -11,6 +11,9 @@ public final class Phrases {
 
   private static final int EDGE_BITS = 3;
 
+  /** Far below the length at which a word is cut. */
+  public static final int MOST_PLAIN_BYTES = 64;
+
   private Phrases() {}
 
   /** Where the phrase that starts at {@code from} ends: at a space, or at the end of the text. */
@@ -60,6 +63,15 @@ public final class Phrases {
     int before = left >> EDGE_BITS;
     int after = right & ((1 << EDGE_BITS) - 1);
     return Math.min(before, after) > 0 && Math.max(before, after) == LONG_WORD;
+  }
+
+  /** Whether a phrase is short, and has only the letters a to z of either case, and spaces. */
+  public static boolean isOfWords(byte[] utf8, int from, int to) {
+    boolean plain = to - from <= MOST_PLAIN_BYTES;
+    for (int at = from; plain && at < to; at++) {
+      plain = isLetter(utf8[at]) || utf8[at] == ' ';
+    }
+    return plain;
   }
 
   private static int endOfWord(byte[] utf8, int from, int to) {

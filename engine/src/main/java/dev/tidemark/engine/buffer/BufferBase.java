@@ -4,18 +4,18 @@ import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.PatchedSegment;
 import dev.tidemark.engine.PieceRows;
+import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.engine.history.IdWalk;
 import dev.tidemark.engine.history.RowHistory;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
-/** The slice beneath a buffer, as the writer needs it when it first meets an id. */
+/** The slice beneath a buffer. It numbers the rows of all its segments, one after another. */
 public final class BufferBase {
+  /** What {@link #find} gives for an id that has no live row. */
+  static final int ABSENT = -1;
+
   /**
    * One of the segments that the slice searches.
    *
@@ -23,47 +23,69 @@ public final class BufferBase {
    */
   public record Segment(PieceRows stored, RowTable patched, BitSet dead) {}
 
-  /** An id, and what its writes in the base have come to. */
-  record Found(BufferedId id, RowHistory history) {}
-
   private final List<Segment> segments;
-  private final List<PieceRows> stored;
-  private final Map<Long, Integer> placeOfPiece = new HashMap<>();
+
+  /** Only these have every row's revision. */
+  private final List<PieceRows> written;
+
+  /** The number of each segment's first row, and then how many there are. */
+  private final int[] firstRows;
 
   public BufferBase(List<Segment> segments) {
-    this.segments = segments;
-    stored = segments.stream().map(Segment::stored).toList();
-    stored.forEach(rows -> placeOfPiece.put(rows.piece().id(), placeOfPiece.size()));
+    this.segments = List.copyOf(segments);
+    written =
+        segments.stream()
+            .map(Segment::stored)
+            .filter(it -> !PatchedSegment.is(it.piece()))
+            .toList();
+    firstRows = new int[segments.size() + 1];
+    for (int at = 0; at < segments.size(); at++) {
+      firstRows[at + 1] = Math.addExact(firstRows[at], segments.get(at).patched.size());
+    }
   }
 
   int size() {
     return segments.size();
   }
 
-  long newestSeal() {
-    return stored.stream().mapToLong(PieceRows::newestSeal).max().orElse(0);
+  /** The number of a segment's first row. */
+  public int firstRowOf(int segment) {
+    return firstRows[segment];
   }
 
-  /** The history comes from stored writes alone, since only they have every row's revision. */
-  Found find(int shard, byte[] id, RowParser parser) {
-    int segment = BufferedId.NONE;
-    int row = BufferedId.NONE;
-    var writes = new ArrayList<IdWalk.Entry>(2);
-    for (IdWalk.Entry entry : IdWalk.entriesOf(shard, id, stored)) {
-      int place = Objects.requireNonNull(placeOfPiece.get(entry.rows().piece().id()));
-      if (!segments.get(place).dead.get(entry.row())) {
-        segment = place;
-        row = entry.row();
-      }
-      if (!PatchedSegment.is(entry.rows().piece())) {
-        writes.add(entry);
+  int segmentOf(int number) {
+    int segment = 0;
+    while (firstRows[segment + 1] <= number) {
+      segment++;
+    }
+    return segment;
+  }
+
+  long newestSeal() {
+    return segments.stream().mapToLong(it -> it.stored.newestSeal()).max().orElse(0);
+  }
+
+  /** The number of an id's live row, or {@link #ABSENT}. */
+  int find(int shard, byte[] id) {
+    for (int at = 0; at < segments.size(); at++) {
+      Segment segment = segments.get(at);
+      int row =
+          segment.stored.piece().shards().contains(shard) ? segment.patched.find(shard, id) : -1;
+      if (row >= 0 && !segment.dead.get(row)) {
+        return firstRows[at] + row;
       }
     }
-    return new Found(new BufferedId(id, shard, segment, row), new RowHistory(writes, parser));
+    return ABSENT;
   }
 
-  /** The values of an id's live row, which it must have. */
-  RowFields fieldsOf(BufferedId id, RowParser parser) {
-    return segments.get(id.segment).patched.fields(id.row, parser);
+  /** The settled mark that an id's writes have come to. */
+  RowMark markOf(int shard, byte[] id, RowParser parser) {
+    return new RowHistory(IdWalk.entriesOf(shard, id, written), parser).settled(0);
+  }
+
+  /** The values of a live row. */
+  RowFields fieldsOf(int number, RowParser parser) {
+    int segment = segmentOf(number);
+    return segments.get(segment).patched.fields(number - firstRows[segment], parser);
   }
 }

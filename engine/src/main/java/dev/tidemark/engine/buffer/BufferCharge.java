@@ -3,6 +3,8 @@ package dev.tidemark.engine.buffer;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
+import dev.tidemark.engine.history.LayerSizes;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import org.apache.lucene.util.UnicodeUtil;
@@ -25,7 +27,7 @@ public final class BufferCharge {
   private static final int EMPTY_BYTES = 2 << 10;
 
   /** Room for the objects around a few small readers, which no one line could pay for. */
-  static final int FIRST_READERS_BYTES = 14 << 10;
+  private static final int FIRST_READERS_BYTES = 14 << 10;
 
   private static final int SEGMENT_BYTES = 128;
 
@@ -33,15 +35,27 @@ public final class BufferCharge {
   private static final int STATE_BYTES = 48 + 11 + 6;
 
   /** A patch's share of the next summary of its row. */
-  private static final int SUMMARY_BYTES = 10;
+  static final int SUMMARY_BYTES = 10;
 
   private static final int MARK_BYTES = 32;
 
-  /** A place in the {@link Tally}, and one among the arrivals. */
-  private static final int COUNTED_BYTES = 24 + 6;
+  /** A place in the {@link Tally}. */
+  private static final int COUNTED_BYTES = 24;
 
-  /** A row's place in a run, beside its id. */
-  private static final int RUN_ROW_BYTES = 16;
+  /** A row's places among the arrivals and in a run, beside its id. */
+  private static final int ARRIVAL_BYTES = 6 + 12;
+
+  /** A run, beside its rows and four bytes for each shard and field. */
+  private static final int RUN_BYTES = 1 << 10;
+
+  /** So many runs can be too short for their rows to pay for them. */
+  private static final int SHORT_RUNS = 3;
+
+  /** The same goes for a run that ends early because its lines are so long. */
+  private static final int LINE_BYTES_PER_RUN_BYTE = 1 << 10;
+
+  /** A field's place in a parser. */
+  private static final int FIELD_BYTES = 48;
 
   /** A value's places in a column, and in a layer. */
   private static final int VALUE_BYTES = 10;
@@ -73,7 +87,7 @@ public final class BufferCharge {
    * @param lineBytes with its line end
    */
   public static long of(Row line, int lineBytes) {
-    return lineBytes + ofState(line) + ofReaders(line);
+    return lineBytes + ofState(line) + ofArrival(line, lineBytes) + ofReaders(line);
   }
 
   private static int ofState(Row line) {
@@ -85,10 +99,23 @@ public final class BufferCharge {
         + (onlyChanges ? 0 : COUNTED_BYTES);
   }
 
+  /** A patch of a text or a vector may move its row. */
+  private static int ofArrival(Row line, int lineBytes) {
+    boolean stays = line.delete() || LayerSizes.isColumnPatch(line);
+    return stays ? 0 : ARRIVAL_BYTES + utf8Length(line.id()) + lineBytes / LINE_BYTES_PER_RUN_BYTE;
+  }
+
+  /** What is left of {@link #FIRST_READERS_BYTES} beside the objects that a buffer cannot drop. */
+  static long ofFirstReaders(CollectionSpec spec) {
+    int fields = spec.fields().size();
+    int run = RUN_BYTES + Integer.BYTES * (spec.shards() + fields);
+    long tally = 2L * Integer.BYTES * spec.shards();
+    return FIRST_READERS_BYTES - tally - (long) FIELD_BYTES * fields - (long) SHORT_RUNS * run;
+  }
+
   static long ofReaders(Row line) {
     Edit edit = line.edit();
-    boolean makesRow = !line.delete() && (!edit.patch() || edit.upsert());
-    long bytes = makesRow ? RUN_ROW_BYTES + utf8Length(line.id()) : 0;
+    long bytes = 0;
     int perValue = edit.patch() ? CELL_BYTES : VALUE_BYTES;
     for (byte each : line.values().shape()) {
       int place = RowFields.placeOf(each);
@@ -111,7 +138,7 @@ public final class BufferCharge {
   }
 
   private static long ofText(String text) {
-    long bytes = text.length() + WORD_BYTES;
+    long bytes = (long) text.length() + WORD_BYTES;
     boolean inNumber = false;
     for (int at = 0; at < text.length(); at++) {
       char c = text.charAt(at);

@@ -10,17 +10,16 @@ import dev.tidemark.engine.buffer.RowState.Effect;
 import dev.tidemark.engine.history.LayerSizes;
 import dev.tidemark.engine.history.RowHistory;
 import dev.tidemark.engine.history.WriteStep;
-import dev.tidemark.engine.values.RawBytes;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntry;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,34 +35,41 @@ import org.jspecify.annotations.Nullable;
 public final class BufferedRows {
   private static final RowMark UNREVISED = new RowMark(RowMark.Kind.SETTLED, Edit.NO_REVISION, 0);
 
+  /** Stands for a row that exists, before a line that reads none of its values. */
+  private static final RowFields UNREAD = Row.deleteOf("").values();
+
+  /** After each so many patches of a row, it gets a summary if they have paid for one. */
+  private static final int PATCHES_PER_SUMMARY = 12;
+
   private final RowParser parser;
   private final ShardSet shards;
   private final BufferBase base;
   private final long baseLength;
-  private final Map<BufferedId, BufferedId> ids = new ConcurrentHashMap<>();
+  private final LatestStates latest = new LatestStates();
+  private final Tally tally;
 
   private final StateList arrivals = new StateList();
   private final StateList changesOfArrivals = new StateList();
   private final List<StateList> changesOfSegments;
-
-  private final Tally tally = new Tally();
 
   private volatile long length;
 
   /** The last entry that the writer began. It is above {@link #length} if that one failed. */
   private long begun;
 
-  /** Most states have the shape of the one before, and then share it. */
-  private byte[] lastShape = {};
+  /** What the lines so far have paid for readers. Only the writer changes it. */
+  private volatile long paidBytes;
 
   public BufferedRows(CollectionSpec spec, ShardSet shards, BufferBase base) {
     this.shards = shards;
     this.base = base;
     parser = new RowParser(spec);
+    tally = new Tally(spec.shards());
     baseLength = base.newestSeal();
     length = baseLength;
     begun = baseLength;
     changesOfSegments = Stream.generate(StateList::new).limit(base.size()).toList();
+    paidBytes = BufferCharge.ofFirstReaders(spec);
   }
 
   /** The number of the base's newest write. */
@@ -73,6 +79,11 @@ public final class BufferedRows {
 
   public long length() {
     return length;
+  }
+
+  /** How much heap the {@link BufferCharge} leaves for readers. It only rises. */
+  public long readersBytes() {
+    return paidBytes;
   }
 
   public Tally tally() {
@@ -94,44 +105,47 @@ public final class BufferedRows {
     return changesOfSegments.get(segment);
   }
 
+  public byte[] idOf(RowState state) {
+    return state.id(parser).getBytes(StandardCharsets.UTF_8);
+  }
+
   /** The values of a state whose row exists. */
   public RowFields fieldsOf(RowState state) {
-    return new StateFields(state, base, parser);
+    return state.effect() == Effect.WRITTEN
+        ? state.parse(parser).values()
+        : new StateFields(state, base, parser);
   }
 
-  /** A state whose row exists, as a segment would be written from. */
-  public SealedRow rowOf(RowState state) {
-    return new SealedRow(
-        state.id.shard,
-        state.id.bytes,
-        state.change,
-        fieldsOf(state),
-        state.mark,
-        SealedRow.NOTHING);
-  }
-
-  /** About the length of its values. */
-  public long bytesOf(RowState state) {
-    return state.isWhole() ? state.lineLength() : RawBytes.of(rowOf(state));
-  }
-
-  /** An id's values at a length, or null unless it exists there and has had a line. */
-  public @Nullable RowFields fieldsAt(byte[] id, long at) {
-    BufferedId known = ids.get(BufferedId.keyOf(id));
-    RowState state = known == null ? null : known.at(at);
-    return state == null || state.shape == null ? null : fieldsOf(state);
-  }
-
-  /** What a change that leaves its row at home makes a field's values, or null if it keeps them. */
-  public @Nullable List<?> patchOf(RowState change, int place) {
-    if (change.has(place)) {
-      return change.sets(place) ? RowFields.itemsOf(change.parse(parser).values().at(place)) : null;
+  /** One of them. */
+  public @Nullable Object valueOf(RowState state, int place) {
+    if (state.effect() != Effect.WRITTEN) {
+      return fieldsOf(state).at(place);
     }
-    boolean had =
-        change.previous == null
-            ? base.fieldsOf(change.id, parser).at(place) != null
-            : change.previous.has(place);
-    return had ? List.of() : null;
+    return state.mayName(place) ? state.value(place, parser) : null;
+  }
+
+  /** The values of a row that is live in the base at a length, or null if it is unchanged. */
+  public @Nullable RowFields fieldsOfStored(int number, long at) {
+    RowState last = latest.find(number, _ -> true);
+    RowState state = last == null ? null : last.at(at);
+    return state == null ? null : fieldsOf(state);
+  }
+
+  /** The values of an arrival that is live at a length. */
+  public RowFields fieldsOfArrival(int index, long at) {
+    RowState last =
+        latest.find(
+            arrivals.get(index).key,
+            it -> it.at(at) instanceof RowState then && then.arrival == index);
+    return fieldsOf(Objects.requireNonNull(Objects.requireNonNull(last).at(at)));
+  }
+
+  /** The values that a patch gives a field, or null if it does not name that. */
+  public @Nullable List<?> patchOf(RowState patch, int place) {
+    Object value = patch.value(place, parser);
+    String name = parser.spec().fields().get(place).name();
+    boolean removed = value == null && patch.parse(parser).edit().removed().contains(name);
+    return value != null || removed ? RowFields.itemsOf(value) : null;
   }
 
   /** As {@link dev.tidemark.engine.WriteBuffer#append}. */
@@ -152,54 +166,63 @@ public final class BufferedRows {
     length = entry.change();
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
   private void append(TailEntry entry, ShardLines lines) {
     // An id's lines share one history, which reads and sorts each value of a large row only once.
-    var open = new HashMap<String, BufferBase.Found>(2);
+    var reading = new HashMap<String, RowHistory>(0);
     parser.storedLines(
         lines.bytes(),
-        (row, start, end) -> {
+        (row, start, _) -> {
           var step =
               new WriteStep(entry.change(), RowMark.of(row, entry.age()), row, SealedRow.NOTHING);
           carryOut(
-              open.computeIfAbsent(row.id(), id -> find(lines.shard(), id)),
               step.limitedUnless(lines.unlimitedRows()),
-              new RowState.Line(entry.change(), lines.bytes(), start, end, row));
+              new RowState.Line(entry.change(), lines.shard(), lines.bytes(), start, row),
+              reading);
+          paidBytes += BufferCharge.ofReaders(row);
         });
   }
 
-  private BufferBase.Found find(int shard, String id) {
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    BufferedId known = ids.get(BufferedId.keyOf(bytes));
-    RowState last = known == null ? null : known.latest;
-    if (last == null) {
-      BufferBase.Found found = base.find(shard, bytes, parser);
-      ids.put(found.id(), found.id());
-      return found;
+  private void carryOut(WriteStep step, RowState.Line line, Map<String, RowHistory> reading) {
+    Row row = line.parsed();
+    byte[] id = row.id().getBytes(StandardCharsets.UTF_8);
+    int stored = base.find(line.shard(), id);
+    int key = stored == BufferBase.ABSENT ? LatestStates.keyOfNew(id) : stored;
+    RowState last = latest.find(key, it -> key >= 0 || it.id(parser).equals(row.id()));
+    boolean existed = last == null ? key >= 0 : last.exists();
+
+    RowHistory history = reading.get(row.id());
+    if (history == null) {
+      boolean readsValues = !row.edit().condition().isEmpty() || step.bound().limits();
+      RowFields values =
+          !existed
+              ? null
+              : !readsValues ? UNREAD : last == null ? base.fieldsOf(key, parser) : fieldsOf(last);
+      boolean readsMark =
+          readsValues || !row.edit().needsRow() || row.edit().revision() != Edit.NO_REVISION;
+      history =
+          RowHistory.from(readsMark ? markOf(last, line.shard(), id) : UNREVISED, values, parser);
+      if (readsValues) {
+        reading.put(row.id(), history);
+      }
     }
-    RowFields fields = last.shape == null ? null : fieldsOf(last);
-    return new BufferBase.Found(last.id, RowHistory.from(last.mark, fields, parser));
+    RowMark before = history.settled(0);
+    Effect effect = history.add(step, row) ? effectOf(row, existed) : Effect.IGNORED;
+    RowMark after = history.settled(0);
+
+    if (effect == Effect.IGNORED) {
+      tally.add(line.change(), line.shard(), Tally.Event.IGNORED);
+    } else if (existed != history.exists()) {
+      tally.add(line.change(), line.shard(), existed ? Tally.Event.DIED : Tally.Event.BORN);
+    }
+    if (effect != Effect.IGNORED || !after.equals(before)) {
+      RowMark mark = !after.equals(before) ? after : last == null ? null : last.mark;
+      list(new RowState(key, last, line, effect, mark, namedBy(row), arrivals.size()), existed);
+    }
   }
 
-  private void carryOut(BufferBase.Found found, WriteStep step, RowState.Line line) {
-    BufferedId id = found.id();
-    RowHistory history = found.history();
-    boolean existed = history.exists();
-    Effect effect =
-        history.add(step, line.parsed()) ? effectOf(line.parsed(), existed) : Effect.IGNORED;
-    var state = new RowState(id, line, effect, markOf(history), shapeOf(history), arrivals.size());
-    if (existed && effect != Effect.IGNORED) {
-      boolean wasInBase = state.previous == null || state.previous.arrival == RowState.NO_ARRIVAL;
-      (wasInBase ? changesOf(id.segment) : changesOfArrivals).add(state);
-    }
-    if (state.arrives()) {
-      arrivals.add(state);
-    }
-    if (effect == Effect.IGNORED) {
-      tally.add(line.change(), id.shard, Tally.Event.IGNORED);
-    } else if (existed != history.exists()) {
-      tally.add(line.change(), id.shard, existed ? Tally.Event.DIED : Tally.Event.BORN);
-    }
-    id.latest = state;
+  private RowMark markOf(@Nullable RowState last, int shard, byte[] id) {
+    return last == null || last.mark == null ? base.markOf(shard, id, parser) : last.mark;
   }
 
   private static Effect effectOf(Row line, boolean existed) {
@@ -212,18 +235,29 @@ public final class BufferedRows {
     return LayerSizes.namesOnlyColumns(line) ? Effect.PATCHED : Effect.MOVED;
   }
 
-  private static RowMark markOf(RowHistory history) {
-    RowMark mark = history.settled(0);
-    return mark.equals(UNREVISED) ? UNREVISED : mark;
+  private int namedBy(Row line) {
+    int named = 0;
+    for (byte each : line.values().shape()) {
+      named |= RowState.bitOf(RowFields.placeOf(each));
+    }
+    List<Field> fields = parser.spec().fields();
+    for (int place = 0; !line.edit().removed().isEmpty() && place < fields.size(); place++) {
+      named |= line.edit().removed().contains(fields.get(place).name()) ? RowState.bitOf(place) : 0;
+    }
+    return named;
   }
 
-  private byte @Nullable [] shapeOf(RowHistory history) {
-    RowFields fields = history.fields();
-    if (fields == null) {
-      return null;
+  private void list(RowState state, boolean existed) {
+    if (state.isPatch() && state.depth % PATCHES_PER_SUMMARY == 0) {
+      StateFields.Summary summary = new StateFields(state, base, parser).summary();
+      state.summary = summary.bytes() <= BufferCharge.SUMMARY_BYTES * state.depth ? summary : null;
     }
-    byte[] shape = fields.shape();
-    lastShape = Arrays.equals(shape, lastShape) ? lastShape : shape;
-    return lastShape;
+    if (existed && state.effect() != Effect.IGNORED) {
+      (state.wasInBase() ? changesOf(base.segmentOf(state.key)) : changesOfArrivals).add(state);
+    }
+    if (state.arrives()) {
+      arrivals.add(state);
+    }
+    latest.put(state);
   }
 }

@@ -1,18 +1,17 @@
 package dev.tidemark.engine.buffer;
 
 import dev.tidemark.api.Row;
-import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.RowMark;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one id had come to after one line. It never changes. It holds no value, but says which line
- * has each, so its size does not depend on the row's.
+ * What one id had come to after one line. It never changes once it is listed. It holds neither a
+ * value nor the id, which stay in the line, so every state has the same size.
  *
- * <p>A row's <em>home</em> is where its texts and vectors are indexed: a segment of the base, or a
- * place among the {@link BufferedRows#arrivals}. A column patch leaves a row in its home.
+ * <p>A row's <em>home</em> is where searches find it: a segment of the base, or a place among the
+ * {@link BufferedRows#arrivals}.
  */
 public final class RowState {
   /** The {@link #arrival} of a row whose home is in the base, and of one that does not exist. */
@@ -20,85 +19,85 @@ public final class RowState {
 
   /** What a line did. */
   enum Effect {
+    /** It changed only how long the row's revision counts. */
     IGNORED,
     DELETED,
 
     /** The line is all of the row. */
     WRITTEN,
 
-    /** It changed only columns. */
+    /** It changed some fields, and left the row in its home. */
     PATCHED,
 
-    /** It changed a text or a vector, so the row has a new home. */
+    /** It changed some fields, and gave the row a new home. */
     MOVED
   }
 
+  private static final List<Effect> EFFECTS = List.of(Effect.values());
+
   /** A line, among the bytes that it came in. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Line(long change, byte[] among, int start, int end, Row parsed) {}
+  record Line(long change, int shard, byte[] among, int start, Row parsed) {}
 
-  final BufferedId id;
+  /** The {@link BufferBase#find number} of the id's live row in the base, or a negative hash. */
+  final int key;
+
   final long change;
   final @Nullable RowState previous;
 
-  /** A settled one. */
-  final RowMark mark;
-
-  /** Null if the row does not exist. */
-  final byte @Nullable [] shape;
+  /** A settled one, or null while the id has the mark that it has in the base. */
+  final @Nullable RowMark mark;
 
   /** Its home's index among the arrivals. */
   final int arrival;
 
-  private final Effect effect;
+  /** How many patches a reader must go through, back to a whole row or a summary. */
+  final short depth;
+
+  /** Spares readers the patches before it. The writer sets it before anyone else sees the state. */
+  StateFields.@Nullable Summary summary;
+
+  /** The {@link #bitOf bits} of the fields that its line names. */
+  final byte named;
+
+  private final byte effect;
   private final byte[] lines;
   private final int start;
-  private final int end;
-
-  /**
-   * For each field of the shape, the state whose line has its value, or null for the base's row.
-   * There is no array if its own line has them all.
-   */
-  private final @Nullable RowState @Nullable [] sources;
 
   /** {@code arrivals} is how many there have been. */
   RowState(
-      BufferedId id,
+      int key,
+      @Nullable RowState previous,
       Line line,
       Effect effect,
-      RowMark mark,
-      byte @Nullable [] shape,
+      @Nullable RowMark mark,
+      int named,
       int arrivals) {
-    this.id = id;
-    this.effect = effect;
+    this.key = key;
+    this.previous = previous;
+    this.effect = (byte) EFFECTS.indexOf(effect);
     this.mark = mark;
-    this.shape = shape;
+    this.named = (byte) named;
     change = line.change;
     lines = line.among;
     start = line.start;
-    end = line.end;
-    previous = id.latest;
     arrival =
         switch (effect) {
           case WRITTEN, MOVED -> arrivals;
           case IGNORED, PATCHED -> previous == null ? NO_ARRIVAL : previous.arrival;
           case DELETED -> NO_ARRIVAL;
         };
-    sources = shape == null || effect == Effect.WRITTEN ? null : new RowState[shape.length];
-    for (int at = 0; shape != null && sources != null && at < shape.length; at++) {
-      int place = RowFields.placeOf(shape[at]);
-      boolean named = effect != Effect.IGNORED && line.parsed.values().at(place) != null;
-      sources[at] = named ? this : previous == null ? null : previous.sourceOf(place);
-    }
+    int earlier = previous == null || previous.summary != null ? 0 : previous.depth;
+    depth = (short) (isPatch() ? earlier + 1 : effect == Effect.IGNORED ? earlier : 0);
   }
 
-  /** In UTF-8. Nobody may change it. */
-  public byte[] id() {
-    return id.bytes;
+  /** Several fields share each bit. */
+  static int bitOf(int place) {
+    return 1 << (place % Byte.SIZE);
   }
 
-  public int shard() {
-    return id.shard;
+  Effect effect() {
+    return EFFECTS.get(effect);
   }
 
   /** The number of its write. */
@@ -106,53 +105,63 @@ public final class RowState {
     return change;
   }
 
+  /** False if its line surely neither sets nor removes a field. */
+  public boolean mayName(int place) {
+    return (named & bitOf(place)) != 0;
+  }
+
   /** Whether the row left the home that it had before this line. */
   public boolean leavesHome() {
-    return effect != Effect.IGNORED && effect != Effect.PATCHED;
+    return effect() != Effect.IGNORED && effect() != Effect.PATCHED;
   }
 
-  /** That home: a row of the base's segment, or else an index among the arrivals. */
+  /** That home: the number of a row in the base, or else an index among the arrivals. */
   public int formerHome() {
-    return previous == null || previous.arrival == NO_ARRIVAL ? id.row : previous.arrival;
+    return previous == null || previous.arrival == NO_ARRIVAL ? key : previous.arrival;
   }
 
-  /** Whether its line is all of the row. */
-  public boolean isWhole() {
-    return effect == Effect.WRITTEN;
+  boolean wasInBase() {
+    return previous == null || previous.arrival == NO_ARRIVAL;
+  }
+
+  boolean isPatch() {
+    return effect() == Effect.PATCHED || effect() == Effect.MOVED;
   }
 
   boolean arrives() {
-    return effect == Effect.WRITTEN || effect == Effect.MOVED;
+    return effect() == Effect.WRITTEN || effect() == Effect.MOVED;
   }
 
-  boolean has(int place) {
-    return indexOf(place) >= 0;
-  }
-
-  /** Whether its own line gave the value of a field. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean sets(int place) {
-    return has(place) && sourceOf(place) == this;
-  }
-
-  /** Of a field that it {@link #has}. */
-  @Nullable RowState sourceOf(int place) {
-    return sources == null ? this : sources[indexOf(place)];
-  }
-
-  private int indexOf(int place) {
-    int index = shape == null ? -1 : shape.length - 1;
-    while (index >= 0 && RowFields.placeOf(Objects.requireNonNull(shape)[index]) != place) {
-      index--;
+  boolean exists() {
+    if (effect() != Effect.IGNORED) {
+      return effect() != Effect.DELETED;
     }
-    return index;
+    return previous == null ? key >= 0 : previous.exists();
+  }
+
+  /** It or the last before it that a length includes, if any is. */
+  @Nullable RowState at(long length) {
+    RowState state = this;
+    while (state != null && state.change > length) {
+      state = state.previous;
+    }
+    return state;
   }
 
   Row parse(RowParser parser) {
-    return parser.storedLine(lines, start, lineLength());
+    return parser.storedLineAt(lines, start);
   }
 
-  int lineLength() {
-    return end - start;
+  String id(RowParser parser) {
+    return parser.storedId(lines, start);
+  }
+
+  /** What its own line gives a field. */
+  @Nullable Object value(int place, RowParser parser) {
+    return parser.storedValue(lines, start, place);
+  }
+
+  public int lineLength() {
+    return RowParser.endOfLine(lines, start) - start;
   }
 }

@@ -11,7 +11,12 @@ public final class StateList {
 
   private volatile int size;
 
+  /** The {@link RowState#named} bits of all its patches that left their rows at home. */
+  private volatile int patched;
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes it.
   void add(RowState state) {
+    patched |= state.leavesHome() ? 0 : state.named;
     int at = size;
     if (at == states.length) {
       states = Arrays.copyOf(states, at + at / 2 + 1);
@@ -22,6 +27,11 @@ public final class StateList {
 
   int size() {
     return size;
+  }
+
+  /** False if none of its patches names a field. */
+  public boolean mayPatch(int place) {
+    return (patched & RowState.bitOf(place)) != 0;
   }
 
   /** The index must be below a count that {@link #countThrough} has given. */

@@ -2,6 +2,7 @@ package dev.tidemark.engine.buffer;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,7 +17,7 @@ public final class Tally {
     IGNORED
   }
 
-  private static final Event[] EVENTS = Event.values();
+  private static final List<Event> EVENTS = List.of(Event.values());
 
   /** Each event is its write's number, and then its shard and kind. */
   private long[] events = {};
@@ -26,27 +27,38 @@ public final class Tally {
   /** The sums are those of the events before this one. */
   private int summed;
 
-  private final Map<Integer, Long> gained = new HashMap<>(0);
-  private final Map<Integer, Long> ignored = new HashMap<>(0);
+  private final int[] gained;
+  private final int[] ignored;
+
+  Tally(int shards) {
+    gained = new int[shards];
+    ignored = new int[shards];
+  }
 
   synchronized void add(long change, int shard, Event event) {
     if (2 * size == events.length) {
       events = Arrays.copyOf(events, 2 * (size + size / 2 + 1));
     }
     events[2 * size] = change;
-    events[2 * size++ + 1] = (long) shard * EVENTS.length + event.ordinal();
+    events[2 * size++ + 1] = (long) shard * EVENTS.size() + EVENTS.indexOf(event);
   }
 
-  /** It leaves out the shards that have neither gained nor lost. */
-  public synchronized Map<Integer, Long> gainedAt(long length) {
+  /** A loss is negative. */
+  public synchronized int[] gainedAt(long length) {
     sumThrough(length);
-    return Map.copyOf(gained);
+    return gained.clone();
   }
 
   /** It leaves out the shards that have none. */
   public synchronized Map<Integer, Long> ignoredAt(long length) {
     sumThrough(length);
-    return Map.copyOf(ignored);
+    var some = new HashMap<Integer, Long>();
+    for (int shard = 0; shard < ignored.length; shard++) {
+      if (ignored[shard] > 0) {
+        some.put(shard, (long) ignored[shard]);
+      }
+    }
+    return some;
   }
 
   private void sumThrough(long length) {
@@ -58,10 +70,9 @@ public final class Tally {
     }
   }
 
-  private void count(int index, long sign) {
-    int shard = (int) (events[2 * index + 1] / EVENTS.length);
-    Event event = EVENTS[(int) (events[2 * index + 1] % EVENTS.length)];
-    (event == Event.IGNORED ? ignored : gained)
-        .merge(shard, event == Event.DIED ? -sign : sign, (a, b) -> a + b == 0 ? null : a + b);
+  private void count(int index, int sign) {
+    int shard = (int) (events[2 * index + 1] / EVENTS.size());
+    Event event = EVENTS.get((int) (events[2 * index + 1] % EVENTS.size()));
+    (event == Event.IGNORED ? ignored : gained)[shard] += event == Event.DIED ? -sign : sign;
   }
 }

@@ -1,97 +1,97 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.ShardHash;
 import dev.tidemark.engine.buffer.BufferedRows;
+import dev.tidemark.engine.buffer.RowState;
+import dev.tidemark.engine.flat.BufferRun.Member;
 import dev.tidemark.model.CollectionSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Cuts a buffer's arrivals into {@link BufferRun runs}. A search adds one for those that are in
- * none yet, and joins runs of about one size, so that there are few and a row is indexed only a few
- * times. All lengths share them, and no answer depends on the cuts.
+ * Cuts a buffer's arrivals into {@link BufferRun runs}. Every search pays for each run, and every
+ * row for each time that it is merged, so their sizes are far apart. All lengths share them, and no
+ * answer depends on the cuts.
  */
 final class BufferRuns {
-  /** This many runs of about one size are joined. */
-  private static final int TIER = 4;
+  /** A run is merged into the one before it, unless that has this many times its rows. */
+  private static final int RATIO = 8;
 
-  /** A search that indexes a run of so many bytes waits for some milliseconds. */
-  private static final long MOST_BYTES = 256 << 10;
+  /** It is merged anyway if that has fewer than this. */
+  private static final int FEWEST_ROWS = 16;
 
-  /** The arrivals from one to below another, and about their length. */
-  record Span(int from, int to, long bytes) {
-    Span with(Span later) {
-      return new Span(from, later.to, bytes + later.bytes);
-    }
+  /** A run of several steps has no more lines than this, which bounds the time of a merge. */
+  private static final long MOST_BYTES = 8 << 20;
 
-    int tier() {
-      return (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(to - from)) / 2;
-    }
-  }
+  /** A {@link Member}, with its id and its places in the lists. */
+  private static final int MEMBER_BYTES = 96;
 
-  private final CollectionSpec spec;
-  private final BufferedRows rows;
-  private final SearchCache cache;
+  final CollectionSpec spec;
+  final BufferedRows rows;
+  final BufferReaders readers;
+  final BufferReaders.Owner pieces = new BufferReaders.Owner();
   private final AtomicReference<List<BufferRun>> runs = new AtomicReference<>(List.of());
 
-  BufferRuns(CollectionSpec spec, BufferedRows rows, SearchCache cache) {
+  BufferRuns(CollectionSpec spec, BufferedRows rows, BufferReaders readers) {
     this.spec = spec;
     this.rows = rows;
-    this.cache = cache;
+    this.readers = readers;
   }
 
   /** Those that have an arrival up to a length. The last may have later ones too. */
   List<BufferRun> through(long length) {
     int count = rows.arrivals().countThrough(length);
-    List<BufferRun> all =
-        runs.updateAndGet(known -> endOf(known) >= count ? known : extended(known, count));
+    List<BufferRun> all = runs.get();
+    for (; endOf(all) < count; all = runs.get()) {
+      extend(all);
+    }
     int needed = all.size();
-    while (needed > 0 && all.get(needed - 1).span.from >= count) {
+    while (needed > 0 && all.get(needed - 1).order.from >= count) {
       needed--;
     }
     return all.subList(0, needed);
   }
 
   private static int endOf(List<BufferRun> runs) {
-    return runs.isEmpty() ? 0 : runs.getLast().span.to;
+    return runs.isEmpty() ? 0 : runs.getLast().order.to;
   }
 
-  private List<BufferRun> extended(List<BufferRun> known, int count) {
-    var spans = new ArrayList<Span>();
-    known.forEach(run -> spans.add(run.span));
-    for (int at = endOf(known); at < count; at++) {
-      var next = new Span(at, at + 1, rows.bytesOf(rows.arrivals().get(at)));
-      boolean joins =
-          spans.size() > known.size() && spans.getLast().bytes + next.bytes <= MOST_BYTES;
-      spans.add(joins ? spans.removeLast().with(next) : next);
+  /** It takes in arrivals beyond the search's own length, which the next would ask for. */
+  private void extend(List<BufferRun> known) {
+    BufferWork.beginStep();
+    int count = rows.arrivals().countThrough(rows.length());
+    var fresh = new ArrayList<Member>();
+    long bytes = 0;
+    for (int at = endOf(known); at < count && bytes < BufferWork.STEP_BYTES; at++) {
+      RowState arrival = rows.arrivals().get(at);
+      bytes += arrival.lineLength();
+      BufferWork.needs(2 * bytes);
+      byte[] id = rows.idOf(arrival);
+      fresh.add(new Member(ShardHash.shard(id, spec.shards()), id, at));
     }
-    joinLast(spans);
-    var all = new ArrayList<BufferRun>();
-    for (Span span : spans) {
-      boolean stays = all.size() < known.size() && known.get(all.size()).span.equals(span);
-      all.add(stays ? known.get(all.size()) : new BufferRun(spec, rows, span, cache));
+    int stay = known.size();
+    int size = fresh.size();
+    for (; stay > 0 && takesIn(known.get(stay - 1), size, bytes); stay--) {
+      size += known.get(stay - 1).order.size();
+      bytes += known.get(stay - 1).lineBytes;
     }
-    return List.copyOf(all);
+    BufferWork.needs((long) MEMBER_BYTES * size);
+    List<BufferRun> merged = known.subList(stay, known.size());
+    var members = new ArrayList<Member>(size);
+    merged.forEach(run -> run.addMembers(members));
+    members.addAll(fresh);
+    members.sort(null);
+    var all = new ArrayList<>(known.subList(0, stay));
+    all.add(new BufferRun(this, endOf(all), members, bytes));
+    if (runs.compareAndSet(known, List.copyOf(all))) {
+      merged.forEach(BufferRun::retire);
+    }
   }
 
-  /**
-   * Joins the last span with smaller ones before it, and with those of its tier once they are
-   * enough.
-   */
-  private static void joinLast(List<Span> spans) {
-    while (true) {
-      Span joined = spans.getLast();
-      int from = spans.size() - 1;
-      while (from > 0
-          && spans.get(from - 1).tier() <= spans.getLast().tier()
-          && joined.bytes + spans.get(from - 1).bytes <= MOST_BYTES) {
-        joined = spans.get(--from).with(joined);
-      }
-      if (spans.size() - from < TIER && spans.get(from).tier() == spans.getLast().tier()) {
-        return;
-      }
-      spans.subList(from, spans.size()).clear();
-      spans.add(joined);
-    }
+  private static boolean takesIn(BufferRun run, int rows, long bytes) {
+    return run.order.size() < Math.max(FEWEST_ROWS, RATIO * rows)
+        && run.order.size() + rows <= RunOrder.MOST_ROWS
+        && run.lineBytes + bytes <= MOST_BYTES;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.NumericUtils;
 
 /**
  * The distinct values of a new column. Each gets a number as it arrives, and an ordinal once all
@@ -13,13 +14,17 @@ import org.apache.lucene.util.BytesRefBuilder;
  * the others are copied to the heap.
  */
 final class ColumnValues {
+  /** More values would take much heap as longs, and more columns would be merged slowly. */
+  private static final int MOST_MERGED_NUMBERS = 1 << 16;
+
+  private static final int MOST_MERGED_COLUMNS = 8;
+
   private final Column[] stored;
 
   /** By stored column, the number of its first value. Last comes that of the first new value. */
   private final int[] bases;
 
   private final Distinct fresh;
-  private int[] freshInOrder = {};
 
   /** By number: its ordinal. Until they are written, any but 0 marks a stored value in use. */
   private int[] ordinals;
@@ -46,23 +51,17 @@ final class ColumnValues {
     return bases[stored.length] + fresh.numberOf(value);
   }
 
-  /** The values that are not stored, by their numbers in their own table. */
-  int[] freshInOrder() {
-    if (freshInOrder.length < fresh.size()) {
-      freshInOrder = fresh.sorted();
-    }
-    return freshInOrder;
-  }
-
   /** Writes the values in order, as {@link Strings}, and returns the ordinal of each number. */
   int[] write(SpillOutput out) {
-    int[] sorted = freshInOrder();
+    int[] sorted = fresh.sorted();
     ordinals = Arrays.copyOf(ordinals, ordinals.length + sorted.length);
     if (stored.length == 0) {
       for (int number : sorted) {
         ordinals[number] = ++count;
       }
       Strings.write(out, fresh, sorted);
+    } else if (areFewNumbers()) {
+      mergeNumbers(out, sorted);
     } else {
       merge(out, sorted);
     }
@@ -72,6 +71,61 @@ final class ColumnValues {
   /** How many were written. */
   int count() {
     return count;
+  }
+
+  private boolean areFewNumbers() {
+    boolean numbers =
+        ordinals.length <= MOST_MERGED_NUMBERS && stored.length <= MOST_MERGED_COLUMNS;
+    for (int source = 0; numbers && source < stored.length; source++) {
+      numbers = stored[source].values().areAllOfLength(Long.BYTES);
+    }
+    for (int number = 0; numbers && number < fresh.size(); number++) {
+      numbers = fresh.length(number) == Long.BYTES;
+    }
+    return numbers;
+  }
+
+  /** A search may wait for this, and as longs they take a fifth of the time. */
+  private void mergeNumbers(SpillOutput out, int[] sorted) {
+    var all = new long[ordinals.length];
+    var value = new BytesRef();
+    for (int number = 0; number < fresh.size(); number++) {
+      fresh.get(number, value);
+      all[bases[stored.length] + number] =
+          NumericUtils.sortableBytesToLong(value.bytes, value.offset);
+    }
+    int[] order = sorted;
+    for (int at = 0; at < order.length; at++) {
+      order[at] += bases[stored.length];
+    }
+    int size = order.length;
+    for (int source = stored.length - 1; source >= 0; source--) {
+      var longer = new int[size + stored[source].distinct()];
+      int taken = 0;
+      int given = 0;
+      for (int number = bases[source]; number < bases[source + 1]; number++) {
+        if (ordinals[number] != 0) {
+          all[number] = stored[source].values().getLong(number - bases[source]);
+          while (taken < size && all[order[taken]] < all[number]) {
+            longer[given++] = order[taken++];
+          }
+          longer[given++] = number;
+        }
+      }
+      System.arraycopy(order, taken, longer, given, size - taken);
+      size += given - taken;
+      order = longer;
+    }
+    for (int at = 0; at < size; at++) {
+      count += at == 0 || all[order[at]] != all[order[at - 1]] ? 1 : 0;
+      ordinals[order[at]] = count;
+    }
+    Strings.writeCommonLength(out, count, Long.BYTES);
+    for (int at = 0; at < size; at++) {
+      if (at == 0 || all[order[at]] != all[order[at - 1]]) {
+        out.writeLong(Long.reverseBytes(all[order[at]] ^ Long.MIN_VALUE));
+      }
+    }
   }
 
   private void merge(SpillOutput out, int[] sorted) {

@@ -2,13 +2,11 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.InvalidObjectException;
-import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SealedRow;
 import dev.tidemark.engine.SortableBytes;
 import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.FieldType;
 import java.nio.IntBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
@@ -16,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects one field's values of each row, and writes them as a {@link Column}. */
 final class ColumnWriter {
+  private final Column[] sources;
   private final ColumnValues values;
   private final int rows;
 
@@ -33,44 +32,47 @@ final class ColumnWriter {
   private boolean multi;
 
   ColumnWriter(Origins all, int place, SpillOutput temporary) {
-    numbers = temporary;
-    rows = all.size();
-    firsts = new int[rows + 1];
+    this(columnsOf(all, place), all.size(), temporary);
     var packed = new BytesRef();
-    var columns = new Column[all.sources.size()];
-    Arrays.setAll(columns, source -> all.sources.get(source).column(place));
-    values = new ColumnValues(columns, new Distinct());
-
     for (int row = 0; row < rows; row++) {
       int source = all.sourceOf[row];
       if (source != Origins.NONE) {
-        copy(columns[source], source, all.rowOf[row]);
+        copy(source, all.rowOf[row]);
       } else if (all.packed(row, place, packed)) {
         append(values.numberOf(packed));
       } else {
         add(all.rows.get(row).value(place));
       }
-      firsts[row + 1] = size;
-      multi |= size - firsts[row] > 1;
+      endRow(row);
     }
   }
 
-  /** For values that have been numbered already. It takes over {@code firsts}. */
-  ColumnWriter(Distinct arrivals, int[] firsts, int[] all) {
-    this.firsts = firsts;
-    values = new ColumnValues(new Column[0], arrivals);
-    numbers = Scratch.HEAP.newOutput();
-    rows = firsts.length - 1;
-    for (int row = 0; row < rows; row++) {
-      multi |= firsts[row + 1] - firsts[row] > 1;
-    }
-    while (size < firsts[rows]) {
-      append(all[size]);
-    }
+  /** Each row is to be given in turn, by {@link #copy} or {@link #add}, and then ended. */
+  ColumnWriter(Column[] sources, int rows, SpillOutput temporary) {
+    this.sources = sources;
+    this.rows = rows;
+    numbers = temporary;
+    firsts = new int[rows + 1];
+    values = new ColumnValues(sources, new Distinct());
   }
 
-  int[] arrivalsInOrder() {
-    return values.freshInOrder().clone();
+  private static Column[] columnsOf(Origins all, int place) {
+    return all.sources.stream().map(source -> source.column(place)).toArray(Column[]::new);
+  }
+
+  /** How many values it has been given. */
+  int size() {
+    return size;
+  }
+
+  /** How many of them differ, once it is written. */
+  int distinct() {
+    return values.count();
+  }
+
+  void endRow(int row) {
+    firsts[row + 1] = size;
+    multi |= size - firsts[row] > 1;
   }
 
   /** Whether a row has a field, without reading it. */
@@ -106,7 +108,11 @@ final class ColumnWriter {
     numberAt = numbers.read().asIntBuffer();
   }
 
-  private int ordinalAt(int index) {
+  /**
+   * Once it is written, the ordinal of a value, by the order in which all were given. It must be on
+   * the heap.
+   */
+  int ordinalAt(int index) {
     return ordinalOf[numberAt.get(index)];
   }
 
@@ -173,20 +179,25 @@ final class ColumnWriter {
     return byOrdinal;
   }
 
-  private void copy(Column column, int source, int row) {
+  /** Takes the values of a row of one of the sources. */
+  void copy(int source, int row) {
+    Column column = sources[source];
     for (int i = column.first(row), end = i + column.count(row); i < end; i++) {
       append(values.numberOf(source, column.ordinalAt(i)));
     }
   }
 
   /** A {@link FieldType#VECTOR} field's column only tells which rows have one. */
-  private void add(@Nullable Object given) {
+  void add(@Nullable Object given) {
     if (given instanceof List<?> items) {
       items.forEach(this::add);
     } else if (given != null) {
-      byte[] bytes = SortableBytes.of(given instanceof float[] ? true : given);
-      append(values.numberOf(new BytesRef(bytes)));
+      addSortable(SortableBytes.of(given instanceof float[] ? true : given));
     }
+  }
+
+  void addSortable(byte[] value) {
+    append(values.numberOf(new BytesRef(value)));
   }
 
   private void append(int number) {

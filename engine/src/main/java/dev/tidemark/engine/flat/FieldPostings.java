@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param recount null unless the index has format 2
  */
 record FieldPostings(
-    TextIndex index,
+    TermIndex index,
     @Nullable ValueWords values,
     LengthNorms norms,
     @Nullable Recount recount,

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SpillOutput;
 import java.util.ArrayList;
@@ -7,9 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link Layer} in place of a segment's newest few, with some new cells on top. */
@@ -174,72 +173,42 @@ final class LayerWriter {
     writeRising(replaced);
   }
 
-  /** Each distinct value of a merged layer is read once, and keeps its place. */
+  /** The values of the merged layers keep their places in the stored column. */
   private void writeValues(Column stored) {
-    var values = new Arrivals();
-    var arrivalsOf = new int[sections.size()][];
-    var firsts = new int[rows.length + 1];
+    var columns = new Column[sections.size()];
+    Arrays.setAll(columns, source -> ((Layer.Cells) sections.get(source)).column());
+    var writer = new ColumnWriter(columns, rows.length, out.newSibling());
+    var placeOfEach = new IntArrayList(rows.length);
     for (int at = 0; at < rows.length; at++) {
-      int source = sources[at];
-      if (source == sections.size()) {
+      if (sources[at] == sections.size()) {
         for (byte[] value : fresh.get(indexes[at]).values) {
-          values.append(values.numberOf(new BytesRef(value), stored.place(value)));
+          writer.addSortable(value);
+          placeOfEach.add(stored.place(value));
         }
       } else {
-        var cells = (Layer.Cells) sections.get(source);
-        if (arrivalsOf[source] == null) {
-          arrivalsOf[source] = new int[cells.column().distinct()];
+        var cells = (Layer.Cells) sections.get(sources[at]);
+        Column column = cells.column();
+        writer.copy(sources[at], indexes[at]);
+        for (int i = column.first(indexes[at]); placeOfEach.size() < writer.size(); i++) {
+          placeOfEach.add(cells.places().get(column.ordinalAt(i) - 1));
         }
-        values.copy(cells, indexes[at], arrivalsOf[source]);
       }
-      firsts[at + 1] = values.size;
+      writer.endRow(at);
     }
-    var column = new ColumnWriter(values.distinct, firsts, values.all);
-    int[] places = column.arrivalsInOrder();
-    Arrays.setAll(places, at -> values.places[places[at]]);
+    SpillOutput column = out.newSibling();
+    writer.write(column);
+    var places = new int[writer.distinct()];
+    for (int i = 0; i < placeOfEach.size(); i++) {
+      places[writer.ordinalAt(i) - 1] = placeOfEach.get(i);
+    }
     out.writeInt(places.length);
     writeRising(places);
-    column.write(out);
+    out.take(column);
   }
 
   private void writeRising(int[] numbers) {
     int width = Numbers.widthOf(numbers.length == 0 ? 0 : numbers[numbers.length - 1]);
     out.writeByte((byte) width);
     Numbers.write(out, numbers, width);
-  }
-
-  /** The values of all cells, each as its number among the distinct ones. */
-  private final class Arrivals {
-    final Distinct distinct = new Distinct();
-    int[] places = new int[rows.length];
-    int[] all = new int[rows.length];
-    int size;
-    private final BytesRefBuilder value = new BytesRefBuilder();
-
-    int numberOf(BytesRef bytes, int place) {
-      int number = distinct.numberOf(bytes);
-      places = ArrayUtil.grow(places, number + 1);
-      places[number] = place;
-      return number;
-    }
-
-    void append(int number) {
-      all = ArrayUtil.grow(all, size + 1);
-      all[size++] = number;
-    }
-
-    /** {@code known} has the number plus one of each of the section's values that has been met. */
-    void copy(Layer.Cells from, int index, int[] known) {
-      Column column = from.column();
-      for (int i = column.first(index), end = i + column.count(index); i < end; i++) {
-        int own = column.ordinalAt(i) - 1;
-        if (known[own] == 0) {
-          value.clear();
-          column.values().append(own, value);
-          known[own] = numberOf(value.get(), from.places().get(own)) + 1;
-        }
-        append(known[own] - 1);
-      }
-    }
   }
 }

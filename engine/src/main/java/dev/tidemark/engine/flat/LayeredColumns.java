@@ -12,11 +12,11 @@ final class LayeredColumns {
   final List<Layer> layers;
 
   /** What a write buffer has put above those. */
-  final ChangedSegment.@Nullable Patches buffered;
+  final ChangedSegment.@Nullable Changes buffered;
 
   private final @Nullable ColumnReader[] readers;
 
-  LayeredColumns(RowsObject stored, List<Layer> layers, ChangedSegment.@Nullable Patches buffered) {
+  LayeredColumns(RowsObject stored, List<Layer> layers, ChangedSegment.@Nullable Changes buffered) {
     this.stored = stored;
     this.buffered = buffered;
     this.layers = layers;
@@ -35,7 +35,7 @@ final class LayeredColumns {
       addCells(buffered.layersOf(place), place, cells);
     }
     reader = new ColumnReader(stored.column(place), cells);
-    if (reader.hasLayers()) {
+    if (reader.hasLayers() || buffered != null) {
       readers[place] = reader;
     }
     return reader;

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class OpenSegment implements Patcher.Opened {
   static final String KEYWORD_ANALYZER = "folded@2";
 
+  private static final TermIndex[] NONE_BUFFERED = {};
+
   final Piece piece;
   final RowsObject rows;
 
@@ -52,6 +54,9 @@ final class OpenSegment implements Patcher.Opened {
   private final PieceRows pieceRows;
   private volatile @Nullable RowWeights weights;
 
+  /** By place, the text indexes that searches of one length have read from a write buffer. */
+  private final @Nullable TermIndex[] buffered;
+
   /** It is shared with the same segment under any layers. */
   private final AtomicReference<@Nullable DeadRows> lastDead;
 
@@ -68,6 +73,7 @@ final class OpenSegment implements Patcher.Opened {
       List<FlatObject> objects) {
     this.piece = piece;
     this.objects = objects;
+    buffered = NONE_BUFFERED;
     lastDead = new AtomicReference<>();
     this.pieceRows = new PieceRows(piece, rows);
     this.rows = rows;
@@ -92,6 +98,7 @@ final class OpenSegment implements Patcher.Opened {
 
   private OpenSegment(OpenSegment stored, RowsObject patched) {
     rows = patched;
+    buffered = rows.run() == null ? NONE_BUFFERED : new TermIndex[rows.spec().fields().size()];
     piece = stored.piece;
     texts = stored.texts;
     analyzers = stored.analyzers;
@@ -109,7 +116,7 @@ final class OpenSegment implements Patcher.Opened {
     return new OpenSegment(this, rows.under(layers));
   }
 
-  OpenSegment under(ChangedSegment.Patches buffered) {
+  OpenSegment under(ChangedSegment.Changes buffered) {
     return new OpenSegment(this, rows.under(buffered));
   }
 
@@ -218,17 +225,34 @@ final class OpenSegment implements Patcher.Opened {
   }
 
   /** A text field's index, or null if the segment is older than the field. */
-  @Nullable TextIndex textOf(Field field) {
+  @Nullable TermIndex textOf(Field field) {
     BufferRun run = rows.run();
     return run == null
         ? storedTextOf(field)
-        : (TextIndex) run.index(RowsObject.placeOf(rows.spec(), field.name()));
+        : termsIn(run, RowsObject.placeOf(rows.spec(), field.name()));
   }
 
   /** The same for a field by its place among the text fields. */
-  @Nullable TextIndex text(int number) {
+  @Nullable TermIndex text(int number) {
     BufferRun run = rows.run();
-    return run == null ? texts[number] : run.text(number);
+    if (run == null) {
+      return texts[number];
+    }
+    int place = -1;
+    for (int left = number; left >= 0; ) {
+      left -= rows.spec().fields().get(++place).type() == FieldType.TEXT ? 1 : 0;
+    }
+    return termsIn(run, place);
+  }
+
+  /** An index's fields are all final, so threads may race here. */
+  private TermIndex termsIn(BufferRun run, int place) {
+    TermIndex terms = buffered[place];
+    if (terms == null) {
+      terms = run.terms(place);
+      buffered[place] = terms;
+    }
+    return terms;
   }
 
   private @Nullable TextIndex storedTextOf(Field field) {
@@ -243,7 +267,7 @@ final class OpenSegment implements Patcher.Opened {
   VectorIndex vectors(String field) {
     BufferRun run = rows.run();
     if (run != null) {
-      return (VectorIndex) run.index(RowsObject.placeOf(rows.spec(), field));
+      return run.vectors(RowsObject.placeOf(rows.spec(), field)).index();
     }
     return (VectorIndex)
         indexes.stream()

@@ -203,7 +203,7 @@ final class QueryPlan {
       FieldPostings.Scratch scratch) {
     LengthNorms norms = table.norms(searched.field().name());
     if (searched.field().type() == FieldType.TEXT) {
-      TextIndex index = segment.textOf(searched.field());
+      TermIndex index = segment.textOf(searched.field());
       return index == null
           ? new FieldPostings[0]
           : new FieldPostings[] {

@@ -127,7 +127,7 @@ final class RowsObject implements RowTable {
   }
 
   private RowsObject(
-      RowsObject rows, List<Layer> layers, ChangedSegment.@Nullable Patches buffered) {
+      RowsObject rows, List<Layer> layers, ChangedSegment.@Nullable Changes buffered) {
     layered = new LayeredColumns(rows, layers, buffered);
     run = rows.run;
     spec = rows.spec;
@@ -151,7 +151,7 @@ final class RowsObject implements RowTable {
   }
 
   /** The same rows with the patches of a write buffer above their layers. */
-  RowsObject under(ChangedSegment.Patches buffered) {
+  RowsObject under(ChangedSegment.Changes buffered) {
     return new RowsObject(withoutLayers(), layers(), buffered);
   }
 
@@ -161,9 +161,7 @@ final class RowsObject implements RowTable {
 
   /** The values of a live row, or null if no write buffer has a line of it. */
   @Nullable RowFields buffered(int row) {
-    RowFields patched =
-        layered == null || layered.buffered == null ? null : layered.buffered.fieldsOf(row);
-    return patched != null || run == null ? patched : run.fields(row);
+    return layered == null || layered.buffered == null ? null : layered.buffered.fieldsOf(row);
   }
 
   RowsObject withoutLayers() {
@@ -272,7 +270,7 @@ final class RowsObject implements RowTable {
   /** A field's vectors, or null if it was written in format 2 or before the field was added. */
   @Nullable Vectors vectors(int field) {
     if (run != null) {
-      return run.vectors(field);
+      return run.vectors(field).vectors();
     }
     return stored == null || field >= header.fields() ? null : stored.vectors(field);
   }

@@ -25,6 +25,11 @@ final class SearchCache {
     return entry == null ? null : type.cast(entry.value);
   }
 
+  synchronized void remove(Record key) {
+    Entry entry = entries.remove(key);
+    heldBytes -= entry == null ? 0 : entry.bytes;
+  }
+
   /** {@code value} must not refer to an object's bytes, which may be freed before it. */
   synchronized void keep(Record key, Object value, long bytes) {
     var entry = new Entry(value, ENTRY_BYTES + bytes);

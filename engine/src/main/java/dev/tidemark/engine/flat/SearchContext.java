@@ -104,8 +104,8 @@ final class SearchContext {
   }
 
   /** What a segment's text index lacks, or null if it {@link TextIndex#hasLengths}. */
-  @Nullable Recount recountOf(OpenSegment segment, TextIndex index) {
-    if (index.hasLengths()) {
+  @Nullable Recount recountOf(OpenSegment segment, TermIndex terms) {
+    if (!(terms instanceof TextIndex index) || index.hasLengths()) {
       return null;
     }
     var key = new Lengths(segment.piece.content().rows(), index.label());
@@ -144,6 +144,10 @@ final class SearchContext {
   }
 
   void checkDeadline() {
+    check(deadline);
+  }
+
+  static void check(Deadline deadline) {
     if (deadline.hasPassed()) {
       throw new TidemarkException(ErrorCode.TIMEOUT, "the search ran past its deadline");
     }

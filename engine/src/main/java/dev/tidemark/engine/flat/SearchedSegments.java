@@ -133,7 +133,9 @@ final class SearchedSegments implements Searchable {
       int[] next = {0};
       return visit(query, asked, () -> next[0]++, deadline, heap);
     }
-    SplitSearch.Share share = (next, until, within) -> visit(query, asked, next, until, within);
+    SplitSearch.Share share =
+        (next, until, within) ->
+            new BufferWork(until, within).run(() -> visit(query, asked, next, until, within));
     List<Partial> parts = new SplitSearch(segments, cores, share).run(deadline, heap);
     Partial sum = parts.getFirst();
     for (Partial part : parts.subList(1, parts.size())) {

@@ -38,8 +38,8 @@ final class SharedTerms {
     this.gone = gone;
   }
 
-  boolean covers(TextIndex index) {
-    return covered.contains(index);
+  boolean covers(TermIndex index) {
+    return index instanceof TextIndex stored && covered.contains(stored);
   }
 
   static List<TextIndex> largeIndexesOf(List<OpenSegment> segments) {

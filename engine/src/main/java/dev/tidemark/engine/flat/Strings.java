@@ -112,6 +112,16 @@ final class Strings {
     }
   }
 
+  /** The same for strings of one length. */
+  static void writeCommonLength(SpillOutput out, int count, int length) {
+    out.writeInt(count);
+    out.writeInt(count == 0 ? 0 : length);
+  }
+
+  boolean areAllOfLength(int bytes) {
+    return count == 0 || length == bytes;
+  }
+
   int size() {
     return count;
   }

@@ -3,14 +3,12 @@ package dev.tidemark.engine.flat;
 import com.carrotsearch.hppc.IntArrayList;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.ShardHash;
-import dev.tidemark.engine.analysis.Dictionary;
 import dev.tidemark.engine.analysis.EnglishForms;
 import dev.tidemark.engine.analysis.TypoAutomaton;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -28,10 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A weight is BM25's term-frequency part with a fixed average length, in thousandths. It depends
  * on the row alone, so a score is a sum of whole numbers that no split of the rows can change.
  */
-final class TextIndex implements IndexObject, Dictionary {
-  /** The place of a term that it lacks. */
-  static final int ABSENT = -1;
-
+final class TextIndex extends TermIndex implements IndexObject {
   private static final int UNIT = 1000;
   static final int TEXT_AT = Integer.BYTES + Character.BYTES;
 
@@ -110,6 +105,7 @@ final class TextIndex implements IndexObject, Dictionary {
     return new Guides(slots, trie, new PrefixLists(bytes, trie.end()));
   }
 
+  @Override
   @Nullable PrefixLists prefixLists() {
     return guides == null ? null : guides.prefixes;
   }
@@ -138,6 +134,7 @@ final class TextIndex implements IndexObject, Dictionary {
     return Objects.requireNonNull(label);
   }
 
+  @Override
   int rows() {
     return rows;
   }
@@ -147,18 +144,7 @@ final class TextIndex implements IndexObject, Dictionary {
     return Objects.requireNonNull(lengths).get(row);
   }
 
-  /** The same in any index. {@code recount} is null if it has them. */
-  int length(int row, @Nullable Recount recount) {
-    return recount == null ? length(row) : recount.length(row);
-  }
-
-  /** The rows that have a term, or null if none has. */
-  @Nullable TextMatcher rowsOf(byte[] term) {
-    int place = find(term);
-    return place == ABSENT ? null : rowsAt(place);
-  }
-
-  /** A term's place, or {@link #ABSENT}. */
+  @Override
   int find(byte[] term) {
     if (guides != null) {
       int offset = guides.slots.find(term, at -> isAt(entries + at, term));
@@ -178,10 +164,10 @@ final class TextIndex implements IndexObject, Dictionary {
     return Strings.compare(bytes, place + TEXT_AT, textLength(place), term) == 0;
   }
 
-  /** Gives the places of the terms that may be among a word's forms, once each. */
+  @Override
   void findCandidates(EnglishForms forms, IntConsumer found) {
     if (guides == null) {
-      forms.scanCandidates(this, t -> found.accept(placeOf(t)));
+      super.findCandidates(forms, found);
       return;
     }
     // A term's slot under its own text may pass for the one under its stem.
@@ -197,7 +183,7 @@ final class TextIndex implements IndexObject, Dictionary {
         });
   }
 
-  /** Gives the places of a word's completions. */
+  @Override
   void findAll(Completions completions, Prefetch batch, IntConsumer found) {
     byte[] start = completions.start();
     TermRun run =
@@ -218,28 +204,7 @@ final class TextIndex implements IndexObject, Dictionary {
     }
   }
 
-  /**
-   * The rows of a term, and as having it once, the other rows that have it with a digit after it.
-   */
-  @Nullable TextMatcher rowsOfStart(byte[] term, @Nullable Recount recount) {
-    var longer = new BitSet();
-    scanDigitsAfter(term, t -> rowsOf(t).forEach(longer::set));
-    TextMatcher exact = rowsOf(term);
-    if (longer.isEmpty()) {
-      return exact;
-    }
-    var parts = new ArrayList<TextMatcher>(2);
-    if (exact != null) {
-      exact.forEach(longer::clear);
-      parts.add(Objects.requireNonNull(rowsOf(term)));
-    }
-    if (!longer.isEmpty()) {
-      parts.add(TextMatcher.marked(longer, row -> weight(1, length(row, recount))));
-    }
-    return TextMatcher.anyOf(parts);
-  }
-
-  /** Asks for a term's slot, or once that is there for where it leads. */
+  @Override
   void prefetch(byte[] term, boolean beyond, Prefetch batch) {
     if (guides == null) {
       // The bucket may be empty and last.
@@ -255,11 +220,7 @@ final class TextIndex implements IndexObject, Dictionary {
     return offsets + Integer.BYTES * ShardHash.shard(term, Math.max(1, size));
   }
 
-  TextMatcher rowsOf(int number) {
-    return rowsAt(placeOf(number));
-  }
-
-  /** False for format 2, whose lengths take a {@link Recount}. */
+  @Override
   boolean hasLengths() {
     return lengths != null;
   }
@@ -349,6 +310,7 @@ final class TextIndex implements IndexObject, Dictionary {
     return end;
   }
 
+  @Override
   int placeOf(int number) {
     Numbers places = sorted;
     if (places == null) {
@@ -369,7 +331,7 @@ final class TextIndex implements IndexObject, Dictionary {
     return new Numbers(heap, 0, Integer.BYTES);
   }
 
-  /** A term's rows, scored for a {@code query}, in an index that {@link #hasLengths}. */
+  @Override
   PostingList postingsAt(int at, LengthNorms norms) {
     int count = bytes.getInt(at);
     Numbers listed = listedAt(at);
@@ -377,20 +339,22 @@ final class TextIndex implements IndexObject, Dictionary {
     return new ListedPostings(count, listed, repeats, lengths(), norms);
   }
 
-  /** Each row's length, in an index that {@link #hasLengths}. */
+  @Override
   Numbers lengths() {
     return Objects.requireNonNull(lengths);
   }
 
-  /** Whether a row may have the term at a place more than once. */
+  @Override
   boolean isRepeated(int at) {
     return repeatsWidth(at) > 0;
   }
 
+  @Override
   void markRowsAt(int at, RowSet into) {
     into.addAll(listedAt(at), bytes.getInt(at));
   }
 
+  @Override
   TextMatcher rowsAt(int at) {
     int count = bytes.getInt(at);
     Numbers listed = listedAt(at);
@@ -400,6 +364,7 @@ final class TextIndex implements IndexObject, Dictionary {
         : TextMatcher.of(count, listed, repeats, lengths);
   }
 
+  @Override
   byte[] textAt(int at) {
     var text = new byte[textLength(at)];
     bytes.get(at + TEXT_AT, text);

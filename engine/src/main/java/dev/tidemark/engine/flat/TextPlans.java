@@ -96,7 +96,7 @@ final class TextPlans {
   }
 
   private static @Nullable TextMatcher rowsOf(
-      Term term, @Nullable TextIndex index, OpenSegment segment, SearchContext context) {
+      Term term, @Nullable TermIndex index, OpenSegment segment, SearchContext context) {
     return index == null
         ? null
         : term.startsSizes

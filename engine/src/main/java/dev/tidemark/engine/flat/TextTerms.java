@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
@@ -50,6 +51,7 @@ final class TextTerms implements Analysis.Sink {
   private final Distinct phrases = new Distinct();
   private final IdentityHashMap<Texts, KnownWords> knownWords = new IdentityHashMap<>(0);
   private final IntArrayList rowWords = new IntArrayList(0);
+  private final byte[] lower = new byte[Phrases.MOST_PLAIN_BYTES + Long.BYTES];
   private final BytesRefBuilder spelt = new BytesRefBuilder();
 
   /** By phrase: where it stands in {@link #kept}, which has its words, its term count and terms. */
@@ -123,6 +125,10 @@ final class TextTerms implements Analysis.Sink {
     int length = 0;
     for (int start = from, end; start < to; start = end + 1) {
       end = Phrases.end(utf8, start, to);
+      if (analysis.keepsWords() && Phrases.isOfWords(utf8, start, end)) {
+        length += countWords(utf8, start, end);
+        continue;
+      }
       int at = keptSize;
       if (end - start > LONGEST_KEPT) {
         analyse(utf8, start, end);
@@ -133,6 +139,34 @@ final class TextTerms implements Analysis.Sink {
       length += countKept(at);
     }
     return length;
+  }
+
+  /** Most phrases need no analyzer, which costs five times as much for a word that is new. */
+  private int countWords(byte[] utf8, int from, int to) {
+    int count = 0;
+    for (int at = from; at < to; at++) {
+      int length = 0;
+      for (; at < to && utf8[at] != ' '; at++) {
+        lower[length++] = (byte) (utf8[at] | ' ');
+      }
+      if (length > 0) {
+        int term = terms.numberOf(lower, 0, length);
+        counter.count(term);
+        if (analysis.stems() && stemOf(term) != term) {
+          counter.count(stemOf(term));
+        }
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private int stemOf(int term) {
+    stems = term < stems.length ? stems : Arrays.copyOf(stems, 2 * term + 8);
+    if (stems[term] == 0) {
+      stems[term] = numberOf(analysis.stem(terms.get(term, new BytesRef()).utf8ToString())) + 1;
+    }
+    return stems[term] - 1;
   }
 
   private int countKept(int at) {
@@ -199,14 +233,8 @@ final class TextTerms implements Analysis.Sink {
     words += role == Analysis.Role.WORD ? wordsWritten(start, end) : 0;
     int term = numberOf(text);
     keep(term);
-    if (analysis.stems() && role != Analysis.Role.STEM) {
-      stems = term < stems.length ? stems : Arrays.copyOf(stems, 2 * term + 8);
-      if (stems[term] == 0) {
-        stems[term] = numberOf(analysis.stem(text.toString())) + 1;
-      }
-      if (stems[term] - 1 != term) {
-        keep(stems[term] - 1);
-      }
+    if (analysis.stems() && role != Analysis.Role.STEM && stemOf(term) != term) {
+      keep(stemOf(term));
     }
   }
 

@@ -232,8 +232,8 @@ final class Variants {
     return table.rarity(closeness.addsUp() ? inForms : closeness.isTypo() ? corrected : finished);
   }
 
-  /** As {@link TextIndex#prefetch}, for what {@link #find} looks up. */
-  void prefetch(TextIndex index, boolean beyond, Prefetch batch) {
+  /** As {@link TermIndex#prefetch}, for what {@link #find} looks up. */
+  void prefetch(TermIndex index, boolean beyond, Prefetch batch) {
     index.prefetch(word, beyond, batch);
     for (Listed each : corrections) {
       index.prefetch(each.term, beyond, batch);
@@ -244,7 +244,7 @@ final class Variants {
   }
 
   /** Gives the place of each variant that an index has, other than its {@link #completions}. */
-  void find(TextIndex index, ObjIntConsumer<Closeness> found) {
+  void find(TermIndex index, ObjIntConsumer<Closeness> found) {
     findEach(listed, index, found);
     if (completions == null && startsSizes) {
       index.scanDigitsAfter(word, t -> found.accept(Closeness.COMPLETION, index.placeOf(t)));
@@ -266,10 +266,10 @@ final class Variants {
   }
 
   private static void findEach(
-      List<Listed> terms, TextIndex index, ObjIntConsumer<Closeness> found) {
+      List<Listed> terms, TermIndex index, ObjIntConsumer<Closeness> found) {
     for (Listed each : terms) {
       int place = index.find(each.term);
-      if (place != TextIndex.ABSENT) {
+      if (place != TermIndex.ABSENT) {
         found.accept(each.closeness, place);
       }
     }

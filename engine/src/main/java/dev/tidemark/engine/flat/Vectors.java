@@ -9,9 +9,12 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.apache.lucene.codecs.lucene95.HasIndexSlice;
 import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.store.IndexInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One field's vectors exactly as they were saved, read in place: for each row, how many rows before
@@ -45,14 +48,24 @@ final class Vectors extends FloatVectorValues implements HasIndexSlice {
   }
 
   static void write(SpillOutput out, List<SealedRow> rows, int place, Field field) {
-    var before = new long[rows.size() + 1];
-    for (int row = 0; row < rows.size(); row++) {
-      before[row + 1] = before[row] + (ColumnWriter.has(rows.get(row), place) ? 1 : 0);
+    IntPredicate has = row -> ColumnWriter.has(rows.get(row), place);
+    write(out, rows.size(), has, row -> rows.get(row).value(place), field);
+  }
+
+  static void write(
+      SpillOutput out,
+      int rows,
+      IntPredicate has,
+      IntFunction<@Nullable Object> values,
+      Field field) {
+    var before = new long[rows + 1];
+    for (int row = 0; row < rows; row++) {
+      before[row + 1] = before[row] + (has.test(row) ? 1 : 0);
     }
     Numbers.writeWithWidth(out, before);
     var stored = ByteBuffer.allocate(field.vectorBytes()).order(ByteOrder.LITTLE_ENDIAN);
-    for (SealedRow row : rows) {
-      if (row.value(place) instanceof float[] vector) {
+    for (int row = 0; row < rows; row++) {
+      if (values.apply(row) instanceof float[] vector) {
         if (field.quantize() == null) {
           stored.asFloatBuffer().put(vector);
         } else {

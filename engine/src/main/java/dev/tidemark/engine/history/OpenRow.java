@@ -115,10 +115,21 @@ final class OpenRow {
     if (mayPassLimit(given) && bound.limits() && growsPastLimit(line, given, bound)) {
       return false;
     }
+    apply(line, given);
+    return true;
+  }
+
+  /** As {@link RowHistory#shapeAfter}. */
+  static byte[] shapeAfter(byte[] shape, List<Row> patches, List<Field> fields) {
+    OpenRow row = ofStored(new DerivedRow(fields, shape, new Object[0], null));
+    patches.forEach(line -> row.apply(line, cellsOf(line.values())));
+    return row.shape;
+  }
+
+  private void apply(Row line, List<Cell> given) {
     fields = line.values().fields();
     given.forEach(this::put);
     line.edit().removed().forEach(this::remove);
-    return true;
   }
 
   private void put(Cell cell) {

@@ -7,6 +7,7 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.api.RowValues;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.history.IdWalk.Entry;
+import dev.tidemark.model.Field;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -80,6 +81,11 @@ public final class RowHistory {
     history.open = row == null ? null : OpenRow.ofStored(row);
     history.revision.follow(settled, row != null);
     return history;
+  }
+
+  /** The shape that a row has after some patches, all of which took effect. */
+  public static byte[] shapeAfter(byte[] shape, List<Row> patches, List<Field> fields) {
+    return OpenRow.shapeAfter(shape, patches, fields);
   }
 
   /** Carries out later writes, up to a seal. */

@@ -73,7 +73,7 @@ public record WriteStep(
       return NONE;
     }
 
-    boolean limits() {
+    public boolean limits() {
       return this == PRINTED || this == SHORTEST;
     }
   }
