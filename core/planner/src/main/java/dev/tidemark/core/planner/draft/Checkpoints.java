@@ -26,10 +26,12 @@ public final class Checkpoints {
 
   private final PlannerState planner;
   private final Runtimes runtimes;
+  private final SinceForkFeed feed;
   private final CheckpointLedger ledger;
   private final DroppedCheckpoints ofDropped;
 
-  Checkpoints(PlannerState planner, Runtimes runtimes) {
+  Checkpoints(PlannerState planner, Runtimes runtimes, SinceForkFeed feed) {
+    this.feed = feed;
     this.planner = planner;
     this.runtimes = runtimes;
     this.ledger = new CheckpointLedger(planner.catalog(), planner.settings().checkpointBytes());
@@ -135,6 +137,7 @@ public final class Checkpoints {
     String name = unusedName(runtime.state(), "before-" + change);
     requireRoomForAutomatic(runtime.state(), name, target);
     requireRoomForTail(runtime);
+    feed.catchUpDraftsOf(runtime.name()); // Writes may have come while the switch waited.
     keepReplaced(runtime, name, expiresAt);
     runtime.replicas().record(record);
     runtime.replicas().wake();

@@ -69,9 +69,9 @@ public final class Drafts {
     this.statuses = statuses;
 
     this.heldWrites = new HeldWrites(this::publishHolds, planner.settings().waitingBytes());
-    this.checkpoints = new Checkpoints(planner, runtimes);
     this.carryOver = new CarryOver(planner, runtimes);
     this.feed = new SinceForkFeed(planner, runtimes, carryOver);
+    this.checkpoints = new Checkpoints(planner, runtimes, feed);
     this.publishes = new Publishes(carryOver, feed, checkpoints, jobs, drop);
     this.rollbacks = new Rollbacks(planner, runtimes, checkpoints, drop);
     runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(feed::watch);

@@ -62,8 +62,12 @@ public final class SinceForkFeed {
         carryOver.advance();
       }
     } else if (!onlyReads && !leavesTailAlone(call)) {
-      planner.catalog().draftsOf(name).forEach(draft -> catchUp(runtimes.get(draft)));
+      catchUpDraftsOf(name);
     }
+  }
+
+  void catchUpDraftsOf(String collection) {
+    planner.catalog().draftsOf(collection).forEach(draft -> catchUp(runtimes.get(draft)));
   }
 
   private static boolean leavesTailAlone(Call<?> call) {
