@@ -197,6 +197,18 @@ public final class Query {
         && ordering.scoreKey() != 0;
   }
 
+  /**
+   * Whether a page that the levels with all the words can fill has no row of a later level. A
+   * cursor may be past those rows, and a group may stand for many of them.
+   */
+  public boolean fillsPageByLevel() {
+    boolean bestFirst = ordering.scoreKey() == 0 && ordering.keys().getFirst().descending();
+    return (sortsWithinLevels() || (bestFirst && loosening.byTiers() && !isHybrid()))
+        && after() == null
+        && request.groupBy() == null
+        && !listsIds;
+  }
+
   /** How many of the nearest rows a hybrid search fuses, with as many of the best by words. */
   public int fusedRows() {
     return vector().nearest() == 0 ? USUAL_FUSED_ROWS : vector().nearest();

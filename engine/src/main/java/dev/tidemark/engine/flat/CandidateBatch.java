@@ -3,21 +3,23 @@ package dev.tidemark.engine.flat;
 /** The next candidates of a segment, in order, and which of them one {@link PostingList} has. */
 final class CandidateBatch {
   /** Few enough for a {@link Window}'s arrays to stay in the CPU's cache. */
-  static final int CAPACITY = 1_024;
+  private static final int CAPACITY = 1_024;
 
-  final int[] rows = new int[CAPACITY];
+  /** These arrays grow with the candidates: clearing them whole took a twentieth of a small search. */
+  int[] rows = {};
+
   int size;
 
   /** For the first {@link #found}: a row's place in {@link #rows}, and its score in the list. */
-  final int[] places = new int[CAPACITY + 1];
+  int[] places = {};
 
-  final float[] scores = new float[CAPACITY];
+  float[] scores = {};
   int found;
 
   /** Any list may overwrite these. */
-  final int[] scratch = new int[CAPACITY + 1];
+  int[] scratch = {};
 
-  final int[] lengths = new int[CAPACITY];
+  int[] lengths = {};
 
   private RowSet all = new RowSet();
   private int nextWord;
@@ -28,6 +30,14 @@ final class CandidateBatch {
   void start(RowSet candidates) {
     all = candidates;
     nextWord = 0;
+    int most = rows.length == CAPACITY ? CAPACITY : Math.min(CAPACITY, candidates.size());
+    if (rows.length < most) {
+      rows = new int[Math.clamp(2L * rows.length, most, CAPACITY)];
+      places = new int[rows.length + 1];
+      scores = new float[rows.length];
+      scratch = new int[rows.length + 1];
+      lengths = new int[rows.length];
+    }
     before = before.length < all.length ? new char[all.words.length] : before;
   }
 

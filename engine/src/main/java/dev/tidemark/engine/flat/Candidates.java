@@ -16,6 +16,7 @@ final class Candidates {
   private final RowSet live = new RowSet();
   private final RowSet left = new RowSet();
   private final RowSet withWords = new RowSet();
+  private final RowSet taken = new RowSet();
   private int rows;
 
   /** Starts on a segment. */
@@ -71,6 +72,19 @@ final class Candidates {
       left.retainAll(find(plan.needed() & ~tooFew, clauses, left, count));
     }
     return left;
+  }
+
+  /** Takes the rows that have every word by these clauses out of the last set that it gave. */
+  RowSet takeWithAll(QueryPlan plan, List<Clause> clauses) {
+    taken.reset(rows).addAll(left);
+    for (long words = plan.needed(); words != 0; words &= words - 1) {
+      int count = taken.size();
+      if (count > 0) {
+        taken.retainAll(find(Long.lowestOneBit(words), clauses, taken, count));
+      }
+    }
+    left.removeAll(taken);
+    return taken;
   }
 
   /** Those of some rows, which are at most {@code count}, that have any of these words. */

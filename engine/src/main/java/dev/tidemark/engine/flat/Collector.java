@@ -54,6 +54,9 @@ final class Collector {
   /** Whether groups, cosines or promoted rows need every match put through {@link #block}. */
   private final boolean readsEachMatch;
 
+  /** How many of its hits a page can have, beside those of earlier levels. */
+  private int room = Integer.MAX_VALUE;
+
   private boolean dropsFarRows;
   private FixedBitSet marks = new FixedBitSet(1);
   private boolean anyPasses;
@@ -221,9 +224,24 @@ final class Collector {
     return anyPasses;
   }
 
+  /** How many rows it has counted so far. */
+  long total() {
+    return total;
+  }
+
+  /** Takes note of how many rows come before all of its own. */
+  void follow(long rows) {
+    room = (int) Math.max(0, query.wanted() - rows);
+  }
+
+  /** If not, its rows need no scores. */
+  boolean needsHits() {
+    return room > 0;
+  }
+
   Matches finish() {
     byId.offerPage(block);
-    return finish(ungrouped == null ? top.fetch() : top.fetchWith(ungrouped));
+    return finish(ungrouped == null ? top.fetch(room) : top.fetchWith(ungrouped));
   }
 
   Matches finish(List<Partial.Ranked> hits) {
@@ -327,6 +345,9 @@ final class Collector {
 
     /** Only a search for the nearest rows overwrites the block. */
     private void rank() throws IOException {
+      if (!needsHits()) {
+        return;
+      }
       if (nearest != null) {
         nearest.admit(segment, block);
       } else {

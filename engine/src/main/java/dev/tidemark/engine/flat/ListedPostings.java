@@ -10,7 +10,7 @@ final class ListedPostings implements PostingList {
   private final Numbers repeats;
   private final Numbers lengths;
   private final LengthNorms norms;
-  private final RowList unscored;
+  private RowList unscored;
 
   ListedPostings(int count, Numbers rows, Numbers repeats, Numbers lengths, LengthNorms norms) {
     this.count = count;
@@ -57,6 +57,11 @@ final class ListedPostings implements PostingList {
       batch.places[i] = batch.placeOf(batch.places[i]);
       batch.scores[i] = norms.score(batch.scratch[i], batch.lengths[i]);
     }
+  }
+
+  @Override
+  public void rewind() {
+    unscored = new RowList(rows, 0, count);
   }
 
   /** Puts the places in this list of a batch's rows into its scratch space, and counts them. */

@@ -21,4 +21,7 @@ sealed interface PostingList
    * order.
    */
   void score(CandidateBatch batch);
+
+  /** Lets the batches start again from the segment's first row. */
+  default void rewind() {}
 }

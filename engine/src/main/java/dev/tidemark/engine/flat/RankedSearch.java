@@ -41,6 +41,7 @@ final class RankedSearch implements SegmentSearch {
   private final @Nullable Booster booster;
   private final @Nullable Collector[] collectors = new Collector[QueryPlan.LEVELS];
   private final long[] unfiltered = new long[QueryPlan.LEVELS];
+  private final boolean fillsByLevel;
   private int lastLevel;
 
   /** For {@code text} with weights: which rows match. */
@@ -67,6 +68,7 @@ final class RankedSearch implements SegmentSearch {
     scratch = new FieldPostings.Scratch(context);
     words = context.words();
     fields = SearchedFields.of(context.query);
+    fillsByLevel = context.query.fillsPageByLevel();
     booster = Booster.of(context.query);
     near = context.query.isHybrid() ? new NearMatches(context) : null;
     String typed = context.query.request().text();
@@ -124,7 +126,9 @@ final class RankedSearch implements SegmentSearch {
     } else if (plan.hasStopWords() && withWord != null) {
       // Only grading a row says whether a stop word is passed over, which counts as having it.
       grade(candidates.upTo(QueryPlan.LEVELS, plan, clauses, null), plan, clauses, true);
-    } else if (mayBeLoose(plan, clauses)) {
+    } else if (fillsByLevel && !lacksWords(plan) && hasGuesses(clauses)) {
+      collectSpeltFirst(candidates.upTo(lastLevel, plan, clauses, null), plan, clauses);
+    } else if (lacksWords(plan) || hasGuesses(clauses)) {
       grade(candidates.upTo(lastLevel, plan, clauses, withWord), plan, clauses, false);
     } else {
       collectAll(candidates.upTo(lastLevel, plan, clauses, withWord), plan, clauses);
@@ -145,13 +149,47 @@ final class RankedSearch implements SegmentSearch {
     return present == 0 || (withWord == null && plan.bestLevel(present) > lastLevel);
   }
 
-  /** Whether a candidate may be of another level than the first. */
-  private boolean mayBeLoose(QueryPlan plan, List<Clause> clauses) {
-    boolean loose = plan.hasStopWords() || plan.forgivesAny() || words.loosening().givesUpWords();
+  /** Whether a candidate may lack a word. */
+  private boolean lacksWords(QueryPlan plan) {
+    return plan.hasStopWords() || plan.forgivesAny() || words.loosening().givesUpWords();
+  }
+
+  private static boolean hasGuesses(List<Clause> clauses) {
     for (Clause clause : clauses) {
-      loose |= clause.guess();
+      if (clause.guess()) {
+        return true;
+      }
     }
-    return loose;
+    return false;
+  }
+
+  /**
+   * Takes rows that have all the words, perhaps with typos. Those without mostly fill the page, and
+   * the others are then only counted.
+   */
+  private void collectSpeltFirst(RowSet rows, QueryPlan plan, List<Clause> clauses)
+      throws IOException {
+    List<Clause> spelt = clauses.stream().filter(clause -> !clause.guess()).toList();
+    collectAll(candidates.takeWithAll(plan, spelt), plan, spelt);
+    if (rows.next(0) == CandidateSource.END) {
+      return;
+    }
+    Collector withTypos = collector(Matches.WITH_TYPOS);
+    passOnRoom();
+    if (withTypos.needsHits()) {
+      spelt.forEach(clause -> clause.postings().forEach(each -> each.rows().rewind()));
+      grade(rows, plan, clauses, false);
+      return;
+    }
+    for (int w = 0; w < rows.length; w++) {
+      if (withTypos.block.room() < Long.SIZE) {
+        context.checkDeadline();
+        withTypos.flush();
+      }
+      withTypos.block.addMarked(w * Long.SIZE, rows.words[w]);
+    }
+    unfiltered[Matches.WITH_TYPOS] += rows.size();
+    settle();
   }
 
   /** Takes rows that are known to have all the words. */
@@ -254,7 +292,21 @@ final class RankedSearch implements SegmentSearch {
     return collector;
   }
 
+  /** Tells the looser levels how much of the page is taken. */
+  private void passOnRoom() {
+    long before = 0;
+    for (int level = 0; fillsByLevel && level <= lastLevel; level++) {
+      Collector collector = collectors[level];
+      if (collector != null) {
+        collector.follow(before);
+        // Rows that lack words are mixed by their scores, whatever their levels.
+        before += level <= Matches.WITH_TYPOS ? collector.total() : 0;
+      }
+    }
+  }
+
   private void settle() {
+    passOnRoom();
     long rows = 0;
     boolean anyPasses = false;
     for (int level = 0; level < collectors.length; level++) {
@@ -274,6 +326,7 @@ final class RankedSearch implements SegmentSearch {
 
   @Override
   public List<Matches> finish() {
+    passOnRoom();
     var levels = new ArrayList<Matches>();
     if (near != null) {
       levels.addAll(near.finish());

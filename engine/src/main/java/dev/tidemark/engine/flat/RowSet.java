@@ -68,6 +68,12 @@ final class RowSet {
     }
   }
 
+  void removeAll(RowSet other) {
+    for (int w = 0; w < length; w++) {
+      words[w] &= ~other.words[w];
+    }
+  }
+
   void removeAll(BitSet rows) {
     long[] gone = rows.toLongArray();
     for (int w = 0; w < Math.min(length, gone.length); w++) {

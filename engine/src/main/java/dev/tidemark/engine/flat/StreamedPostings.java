@@ -31,6 +31,11 @@ final class StreamedPostings implements PostingList {
   }
 
   @Override
+  public void rewind() {
+    unscored = null;
+  }
+
+  @Override
   public void score(CandidateBatch batch) {
     unscored = unscored == null ? rows.get() : unscored;
     batch.found = 0;

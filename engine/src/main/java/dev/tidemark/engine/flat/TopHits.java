@@ -103,6 +103,15 @@ final class TopHits {
     return read(drain());
   }
 
+  /** Only the first so many of them. */
+  List<Partial.Ranked> fetch(int most) {
+    if (most == 0) {
+      return List.of();
+    }
+    List<Candidate> worstFirst = drain();
+    return read(worstFirst.subList(Math.max(0, worstFirst.size() - most), worstFirst.size()));
+  }
+
   /** The same for its hits and those of another, each once. */
   List<Partial.Ranked> fetchWith(TopHits other) {
     var both = new TreeSet<>(WORST_FIRST);

@@ -21,20 +21,20 @@ final class Window {
   final CandidateBatch batch = new CandidateBatch();
 
   /** By place in the batch: 3 for all words as typed, 2 for all without typos, 1 for all, or 0. */
-  final int[] ranks = new int[CandidateBatch.CAPACITY];
+  int[] ranks = {};
 
   /** BM25 over the query's own rarity, so about 1 for a row with all words. */
-  final float[] relevance = new float[CandidateBatch.CAPACITY];
+  float[] relevance = {};
 
   /** For the present clause. */
-  private final int[] best = new int[CandidateBatch.CAPACITY];
+  private int[] best = {};
 
-  private final int[] sum = new int[CandidateBatch.CAPACITY];
+  private int[] sum = {};
 
   /** For all clauses: the score, and the words that a row has as typed. */
-  private final int[] scores = new int[CandidateBatch.CAPACITY];
+  private int[] scores = {};
 
-  private final long[] typed = new long[CandidateBatch.CAPACITY];
+  private long[] typed = {};
 
   /**
    * The words that a row has at all, without typos, and in fields that keep stop words. They are
@@ -85,8 +85,15 @@ final class Window {
   }
 
   private void clear() {
+    if (ranks.length < batch.size) {
+      ranks = new int[batch.rows.length];
+      relevance = new float[ranks.length];
+      best = new int[ranks.length];
+      sum = new int[ranks.length];
+      scores = new int[ranks.length];
+    }
     Arrays.fill(scores, 0, batch.size, 0);
-    Arrays.fill(typed, 0, batch.size, 0);
+    typed = cleared(typed);
     if (tracksWords) {
       words = cleared(words);
       spelt = cleared(spelt);
@@ -95,7 +102,7 @@ final class Window {
   }
 
   private long[] cleared(long[] used) {
-    long[] array = used.length == 0 ? new long[CandidateBatch.CAPACITY] : used;
+    long[] array = used.length < batch.size ? new long[batch.rows.length] : used;
     Arrays.fill(array, 0, batch.size, 0);
     return array;
   }
