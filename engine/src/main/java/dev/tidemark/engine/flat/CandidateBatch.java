@@ -5,7 +5,9 @@ final class CandidateBatch {
   /** Few enough for a {@link Window}'s arrays to stay in the CPU's cache. */
   private static final int CAPACITY = 1_024;
 
-  /** These arrays grow with the candidates: clearing them whole took a twentieth of a small search. */
+  /**
+   * These arrays grow with the candidates: clearing them whole took a twentieth of a small search.
+   */
   int[] rows = {};
 
   int size;

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,15 @@ final class QueryPlan {
   /**
    * The scored rows of one term in one field, and what the term counts for there.
    *
+   * @param rarity is asked only when rows are scored, since that of a typo takes a scan
    * @param keeps whether the field's analyzer keeps the query's stop words
    */
-  record Postings(PostingList rows, Closeness closeness, float factor, boolean keeps) {}
+  record Postings(
+      PostingList rows, Closeness closeness, float share, DoubleSupplier rarity, boolean keeps) {
+    float factor() {
+      return share * closeness.share * (float) rarity.getAsDouble();
+    }
+  }
 
   /**
    * Postings that stand for one thing in the query.
@@ -224,18 +231,17 @@ final class QueryPlan {
       field.ofPhrase(
           each.wanted.terms(),
           rows -> {
-            float factor = share * closeness.share * synonymRarity(each.wanted);
-            found.accept(new Postings(rows, closeness, factor, keeps));
+            float rarity = synonymRarity(each.wanted);
+            found.accept(new Postings(rows, closeness, share, () -> rarity, keeps));
           });
       return;
     }
     Variants variants = each.wanted.terms().getFirst();
     field.ofWord(
         variants,
-        (closeness, rows) -> {
-          float factor = share * closeness.share * variants.rarity(closeness);
-          found.accept(new Postings(rows, closeness, factor, keeps));
-        });
+        (closeness, rows) ->
+            found.accept(
+                new Postings(rows, closeness, share, () -> variants.rarity(closeness), keeps)));
   }
 
   /** Has the words wait for their terms together. An index without guides is too small to gain. */

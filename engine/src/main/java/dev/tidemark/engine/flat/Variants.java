@@ -74,7 +74,12 @@ final class Variants {
   private long inForms;
 
   private long finished;
-  private long corrected;
+
+  /** Negative until a row is scored by a typo, which most pages do not need. */
+  private long corrected = -1;
+
+  /** By closeness, once it has been asked for. None is 0. */
+  private final float[] rarities = new float[Closeness.values().length];
 
   /** Until then those have only the listed terms. Few halves of words ever need the rest. */
   private boolean counted;
@@ -180,6 +185,12 @@ final class Variants {
     } else {
       scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
     }
+  }
+
+  private long corrected() {
+    if (corrected >= 0) {
+      return corrected;
+    }
     corrected = finished;
     scanTypos(
         table,
@@ -188,6 +199,7 @@ final class Variants {
             corrected = Math.max(corrected, table.count(t));
           }
         });
+    return corrected;
   }
 
   private List<String> otherForms(String term) {
@@ -228,8 +240,13 @@ final class Variants {
    * a word in the rarest way would come first.
    */
   float rarity(Closeness closeness) {
-    count();
-    return table.rarity(closeness.addsUp() ? inForms : closeness.isTypo() ? corrected : finished);
+    int kind = closeness.ordinal();
+    if (rarities[kind] == 0) {
+      count();
+      rarities[kind] =
+          table.rarity(closeness.addsUp() ? inForms : closeness.isTypo() ? corrected() : finished);
+    }
+    return rarities[kind];
   }
 
   /** As {@link TermIndex#prefetch}, for what {@link #find} looks up. */
