@@ -13,7 +13,7 @@ import dev.tidemark.core.planner.Responder;
 import dev.tidemark.core.planner.RestoreStep;
 import dev.tidemark.core.planner.RestoreStep.Progress;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Residency;
 import dev.tidemark.model.TidemarkException;
@@ -271,7 +271,6 @@ class CollectionRestoreTest extends Script {
    * much free, whatever the simulator draws.
    */
   @Test
-  @KnownBug(id = "RESTORE-31", fails = "there is no room")
   void nodesTakeBackWhatWasDroppedAlsoOnceOthersHaveSpread() {
     cluster(3, 100 * MB);
     collection(SHOP, 1, 1, 0);
@@ -285,11 +284,54 @@ class CollectionRestoreTest extends Script {
     assertThat(sim.call(new Call.ListNodes()).nodes())
         .allMatch(node -> node.memory().residentBytes() > 40 * MB);
 
-    // A refusal should start the moves that cure it.
-    for (int tries = 0; tries < 24 && !fits(backup); tries++) {
-      run(5 * SECOND);
-    }
+    assertThatThrownBy(() -> take(new RestoreStep.Check(SHOP, backup.saved)))
+        .hasMessageContaining("moving out of their way");
+    awaitRoom(backup);
     finish(copy(backup, SHOP));
+  }
+
+  /** It needs room on two nodes, which the others have filled alike. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soDoFullNodesThatHaveSplitTheirCopies(int copies) {
+    cluster(4, 100 * MB);
+    collection(SHOP, 2 / copies, copies, 0);
+    fill(SHOP, 112 / copies);
+    List.of("a", "b").forEach(name -> collection(name, 64, copies, 1_750_000 / copies));
+    Backup backup = backUp(SHOP);
+    sim.call(new Call.Drop(SHOP));
+    run(60 * SECOND);
+    assertThat(fits(backup)).isFalse();
+
+    awaitRoom(backup);
+
+    finish(copy(backup, SHOP));
+    settle();
+  }
+
+  @Test
+  void aRestoreThatCannotFitMovesNothing() {
+    cluster(3, 100 * MB);
+    collection(SHOP, 1, 1, 0);
+    fill(SHOP, 60);
+    Backup backup = backUp(SHOP);
+    sim.call(new Call.Drop(SHOP));
+    collection("other", 48, 1, 0);
+    fill("other", 230);
+    List<Copy> before = sim.state("other").placement().serving();
+
+    assertThatThrownBy(() -> take(new RestoreStep.Check(SHOP, backup.saved)))
+        .hasMessageContaining("Add nodes");
+    run(10 * SECOND);
+
+    assertThat(sim.state("other").placement().serving()).isEqualTo(before);
+  }
+
+  /** As the command does. */
+  private void awaitRoom(Backup backup) {
+    for (int tries = 0; tries < 120 && !fits(backup); tries++) {
+      run(SECOND);
+    }
   }
 
   private void fill(String name, int megabytes) {

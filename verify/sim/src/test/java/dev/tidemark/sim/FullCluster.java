@@ -5,7 +5,9 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -18,6 +20,9 @@ abstract class FullCluster extends Script {
   static final long BUDGET = 500 * MB;
 
   final List<String> names = IntStream.range(0, 4 * NODES).mapToObj(i -> "shop" + i).toList();
+
+  /** The bytes of the rows that each collection was loaded with. */
+  final Map<String, Long> sizes = new HashMap<>();
 
   void addNodes(int count, int zones) {
     for (int i = 0; i < count; i++) {
@@ -42,6 +47,7 @@ abstract class FullCluster extends Script {
       String name = names.get(i);
       int count = shards[i];
       long bytes = (long) (each * weights[i]);
+      sizes.put(name, count * bytes);
       sim.client.call(
           new Call.Create(Client.spec(name, count, 2), announced ? count * bytes : 0),
           _ ->

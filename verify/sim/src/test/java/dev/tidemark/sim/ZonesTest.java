@@ -76,7 +76,12 @@ class ZonesTest extends FullCluster {
     // one.
     sim.store.slow = true;
     run(1_500);
-    assertThat(sim.log.catalog.collections()).anyMatch(it -> !it.placement().moving().isEmpty());
+    until(
+        SECOND,
+        "a move",
+        () ->
+            sim.log.catalog.collections().stream()
+                .anyMatch(it -> !it.placement().moving().isEmpty()));
     keepSearching(10, names.toArray(String[]::new));
 
     awaitApart("relabelling");

@@ -6,6 +6,7 @@ import dev.tidemark.core.planner.credit.Credit;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.jobs.Jobs;
+import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Feeding;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -23,7 +24,13 @@ import java.util.Optional;
  * Saves small writes as lines in the log, exactly once: in a collection's tail, or in a draft as a
  * seal that a worker has yet to build.
  */
-record Appends(PlannerState planner, Credit credit, Feeding feeding, Drafts drafts, Jobs jobs) {
+record Appends(
+    PlannerState planner,
+    Credit credit,
+    Feeding feeding,
+    Drafts drafts,
+    Jobs jobs,
+    Allocator allocator) {
 
   Call.Saved append(CollectionRuntime runtime, Call.Append call) {
     if (planner.catalog().level() < FeatureLevels.THIRD) {
@@ -62,6 +69,7 @@ record Appends(PlannerState planner, Credit credit, Feeding feeding, Drafts draf
       saveInTail(runtime, call, entry);
     }
     runtime.compaction().appended(bytes);
+    allocator.wrote(runtime, entry.charge());
     runtime.dropGuard().written();
     return new Call.Saved(runtime.state().counters().change(), false);
   }

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What no move may do, and how much room each kind may take. Sizes are in megabytes. */
 class MoveRulesTest {
@@ -113,16 +115,17 @@ class MoveRulesTest {
     assertThat(homes("shop")).containsExactly("n1", "n2");
   }
 
-  @Test
-  void aLostSecondCopyIsNotMadeAgainInTheHeadroom() {
+  @ParameterizedTest
+  @CsvSource({"930, n1", "910, n1", "900, n3"})
+  void aLostSecondCopyLeavesTheHeadroomAndHalfAStepMore(int other, String home) {
     rig.addNodes(3, 1_000 * MB);
     block("shop", 2, 20);
-    block("other", 1, 930);
+    block("other", 1, other);
 
     kill("n1");
     rig.pass(35_000);
 
-    assertThat(homes("shop")).containsExactly("n1", "n2");
+    assertThat(homes("shop")).containsExactlyInAnyOrder(home, "n2");
   }
 
   @Test

@@ -42,8 +42,11 @@ public record CollectionRecovery(
   private static final long RENEWAL_MS = 5_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** Hours of copying should not be lost to coordinators that are restarting. */
-  private static final Duration COMMIT_PATIENCE = Duration.ofMinutes(2);
+  /**
+   * Other shards may have to move out of its way. And hours of copying should not be lost to
+   * coordinators that are restarting.
+   */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** So many hold the planner up for a few milliseconds. */
   private static final int RECEIPTS_PER_STEP = 16_384;
@@ -68,7 +71,7 @@ public record CollectionRecovery(
     CatalogImage live = catalog.image();
     long mark = live.provenance().store();
     Recovery.requireOwn(catalog, store, new StoreId(catalog.coordinators().group(), mark));
-    catalog.upload(new RestoreStep.Check(name, saved), RemoteCatalog.PATIENCE);
+    catalog.upload(new RestoreStep.Check(name, saved), PATIENCE);
     // With the checkpoints that the caller may have left out on purpose.
     SavedCollection whole = SavedCollection.of(image, saved.name()).orElseThrow();
     var move = new MoveCheck(catalog, live, image, whole.state(), discards);
@@ -141,7 +144,7 @@ public record CollectionRecovery(
 
   private void commit(SavedCollection renamed) {
     try {
-      catalog.upload(new RestoreStep.Commit(renamed), COMMIT_PATIENCE);
+      catalog.upload(new RestoreStep.Commit(renamed), PATIENCE);
     } catch (TidemarkException e) {
       if (!e.code().leavesDoubt()) {
         throw e;

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ public final class Allocator {
   /** A briefing ends once it has so many replicas, so that making one is a short step. */
   private static final int MAX_BRIEFED = 256;
 
+  /** Room is made and kept for a restore for this long after it was last refused. */
+  private static final long ARRIVAL_MS = 60_000;
+
+  /** A collection that is to be restored, and what its copies need on each of their nodes. */
+  record Arrival(List<Copy> way, Map<String, Long> bytes) {}
+
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final Ledgers ledgers;
@@ -52,6 +59,11 @@ public final class Allocator {
   private Set<String> open = Set.of();
   private Map<String, Long> lackToDrain = Map.of();
 
+  /** See {@link Briefing#written}. */
+  private Map<String, Long> written = new HashMap<>();
+
+  private @Nullable Arrival arrival;
+  private long arrivalUntil;
   private boolean due;
 
   /** How many collections the adviser must yet hear of before it searches, or -1 between rounds. */
@@ -88,6 +100,11 @@ public final class Allocator {
     }
   }
 
+  /** A small write was saved, which takes about so much on one copy. */
+  public void wrote(CollectionRuntime runtime, long bytes) {
+    written.merge(runtime.name(), bytes, Long::sum);
+  }
+
   public void tick() {
     due = true;
   }
@@ -114,28 +131,42 @@ public final class Allocator {
     boolean whole = untold == 0;
     untold = whole ? -1 : untold;
     due = !whole;
+    Map<String, Long> awaited = arrival().map(Arrival::bytes).orElse(Map.of());
     var briefing =
-        new Briefing(
-            planner.now(),
-            planner.nodes().stream().map(this::view).toList(),
-            views,
-            List.copyOf(dropped));
+        new Briefing(planner.now(), nodeViews(awaited), views, List.copyOf(dropped), written);
     dropped.clear();
+    written = new HashMap<>();
     adviser.ask(() -> placement.advise(briefing, whole), this::take);
     return true;
   }
 
   Briefing briefingOfNodes() {
-    return new Briefing(
-        planner.now(), planner.nodes().stream().map(this::view).toList(), List.of(), List.of());
+    return new Briefing(planner.now(), nodeViews(Map.of()), List.of(), List.of(), Map.of());
+  }
+
+  /** Has shards move as if a restore had been given its room. It takes the place of any other. */
+  void await(Arrival refused) {
+    arrival = refused;
+    arrivalUntil = planner.now() + ARRIVAL_MS;
+  }
+
+  Optional<Arrival> arrival() {
+    return Optional.ofNullable(arrival).filter(_ -> planner.now() < arrivalUntil);
   }
 
   void place(CollectionRuntime runtime, List<Copy> copies) {
+    arrival = null;
     handover.begin(runtime, copies);
     hurry(runtime);
   }
 
-  private Briefing.NodeView view(NodeState node) {
+  private List<Briefing.NodeView> nodeViews(Map<String, Long> awaited) {
+    return planner.nodes().stream()
+        .map(node -> view(node, awaited.getOrDefault(node.id(), 0L)))
+        .toList();
+  }
+
+  private Briefing.NodeView view(NodeState node, long awaited) {
     Ledger ledger = ledgers.of(node);
     return new Briefing.NodeView(
         node.info(),
@@ -149,6 +180,7 @@ public final class Allocator {
         ledger.step(),
         ledger.total().firm(),
         ledger.lacking(),
+        awaited,
         ledger.stuckMs() >= STUCK_MS && ledger.isCornered(),
         node.heat(),
         node.load(),

@@ -14,9 +14,14 @@ import java.util.Map;
  * @param nodes every node
  * @param changed the collections that the planner has looked at since the last briefing
  * @param dropped the names of those that have gone since then
+ * @param written by collection, about what its small writes since then take on one copy
  */
 record Briefing(
-    long now, List<NodeView> nodes, List<CollectionView> changed, List<String> dropped) {
+    long now,
+    List<NodeView> nodes,
+    List<CollectionView> changed,
+    List<String> dropped,
+    Map<String, Long> written) {
 
   /**
    * One node.
@@ -27,6 +32,7 @@ record Briefing(
    * @param comfortable how much it should keep at most, so that no write is refused
    * @param kept without the room for patches, which holds up no move ({@code HeadroomTest})
    * @param lacking the most that a waiting change or copy lacks there for good
+   * @param awaited what a restore that was refused is to get there
    * @param cornered whether it has long lacked room for a shard's only copy, or for any compaction
    * @param heat by collection, the CPU microseconds a second that its searches take
    * @param wakeRoom what its lines are lowered by, for all but on-demand collections
@@ -43,6 +49,7 @@ record Briefing(
       long step,
       long kept,
       long lacking,
+      long awaited,
       boolean cornered,
       Map<String, Long> heat,
       double load,

@@ -135,9 +135,13 @@ final class Clearing {
     return allowed;
   }
 
-  private static long gained(CollectionPlan collection, NodePlan node, ShardSet shards) {
+  private long gained(CollectionPlan collection, NodePlan node, ShardSet shards) {
     ShardSet has = collection.servedOn(node);
     ShardSet all = has.union(shards);
-    return collection.saved(all) - collection.saved(has) + node.slotGrowth(collection, all);
+    long forWrites = room.sparesFeeds() ? collection.forWrites(all.minus(has)) : 0;
+    return collection.saved(all)
+        - collection.saved(has)
+        + forWrites
+        + node.slotGrowth(collection, all);
   }
 }

@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -25,6 +27,8 @@ import java.util.stream.Stream;
 final class Cluster {
   /** A search weighs only the emptiest few nodes, so its effort does not grow with the cell. */
   private static final int TARGETS_PER_ZONE = 8;
+
+  private static final long FEED_REVIEW_MS = 2_000;
 
   private final Map<String, NodePlan> nodes = new LinkedHashMap<>();
   private final Map<String, CollectionPlan> collections = new HashMap<>();
@@ -41,6 +45,15 @@ final class Cluster {
   /** Until when no missing copy takes that room, as the shard's own node can rewrite nothing. */
   private final Map<NodePlan, Long> keptUntil = new HashMap<>();
 
+  /** The nodes that are half way through a swap. */
+  private final Set<NodePlan> trading = new HashSet<>();
+
+  /** The collections that have room kept for their writes, and when that was last worked out. */
+  private final SequencedMap<CollectionPlan, Long> fedAt = new LinkedHashMap<>();
+
+  /** What the open nodes have for copies that can wait, or -1 if that may have changed. */
+  private long openRoom = -1;
+
   private boolean outage;
   private long now;
 
@@ -52,6 +65,7 @@ final class Cluster {
   List<CollectionPlan> update(Briefing briefing, Consumer<CollectionPlan> dropped) {
     now = briefing.now();
     proposals.clear();
+    openRoom = -1;
     failedUntil.values().removeIf(until -> until < now);
     clearedUntil.values().removeIf(until -> until < now);
     keptUntil.values().removeIf(until -> until < now);
@@ -64,6 +78,7 @@ final class Cluster {
       CollectionPlan gone = collections.remove(name);
       if (gone != null) {
         unbook(gone);
+        fedAt.remove(gone);
         dropped.accept(gone);
       }
     }
@@ -76,15 +91,46 @@ final class Cluster {
       if (!view.demand().equals(Demand.NONE) && hasRoomFor(collection)) {
         collection.countDemand();
       }
+      follow(collection, 0);
       book(collection, before);
       changed.add(collection);
     }
+    followWrites(briefing.written());
     nodes.values().removeIf(node -> !known.contains(node.id()) && node.collectionCount() == 0);
     nodes.values().forEach(NodePlan::reconcile);
+    openRoom = -1;
     countDomains();
     long silent = nodes().stream().filter(node -> !node.isLive() && !node.view().lost()).count();
     outage = silent > Math.max(2, nodes.size() / 50);
     return changed;
+  }
+
+  /** Renews the room for writes of those that had some, and of those whose feed has stopped. */
+  private void followWrites(Map<String, Long> written) {
+    written.forEach(
+        (name, bytes) -> {
+          CollectionPlan collection = collections.get(name);
+          if (collection != null) {
+            follow(collection, bytes);
+            book(collection, List.of());
+          }
+        });
+    while (!fedAt.isEmpty() && now - fedAt.firstEntry().getValue() >= FEED_REVIEW_MS) {
+      CollectionPlan quiet = fedAt.firstEntry().getKey();
+      follow(quiet, 0);
+      book(quiet, List.of());
+    }
+  }
+
+  private void follow(CollectionPlan collection, long written) {
+    if (fedAt.remove(collection) != null || written > 0) {
+      long step =
+          collection.asked().stream().mapToLong(it -> node(it).view().step()).min().orElse(0);
+      collection.wrote(written, step, now);
+      if (collection.isFed()) {
+        fedAt.put(collection, now);
+      }
+    }
   }
 
   /** A node that is down counts, as it may be back soon. */
@@ -142,6 +188,7 @@ final class Cluster {
         new Advice.Proposal(collection.spec(), collection.serving(), assignments, overdraws));
     List<Copy> before = collection.placement().following();
     collection.place(collection.placement().assign(assignments));
+    openRoom = -1;
     book(collection, before);
   }
 
@@ -201,7 +248,35 @@ final class Cluster {
   }
 
   boolean takesOptionalCopies(NodePlan node) {
-    return !hasFailed(node) && !clearedUntil.containsKey(node);
+    return !hasFailed(node) && !clearedUntil.containsKey(node) && !isTrading(node);
+  }
+
+  void setTrading(Swaps.Swap swap, boolean underWay) {
+    if (underWay) {
+      trading.addAll(List.of(swap.full(), swap.roomy()));
+    } else {
+      List.of(swap.full(), swap.roomy()).forEach(trading::remove);
+    }
+  }
+
+  boolean isTrading(NodePlan node) {
+    return trading.contains(node);
+  }
+
+  /** The bytes of the largest whole copy of a collection that stays in memory. */
+  long largestCopy() {
+    return collections.values().stream()
+        .filter(it -> !it.spec().onDemand())
+        .mapToLong(it -> it.planned(it.spec().allShards()))
+        .max()
+        .orElse(0);
+  }
+
+  /** The {@linkplain NodePlan#fill fill} that the open nodes would have if they were even. */
+  double meanFill() {
+    List<NodePlan> open = nodes().stream().filter(NodePlan::isOpen).toList();
+    return (double) open.stream().mapToLong(NodePlan::load).sum()
+        / Math.max(1, open.stream().mapToLong(NodePlan::capacity).sum());
   }
 
   /** A drain that does not fit gives way, so its node still takes the copies that are needed. */
@@ -214,12 +289,14 @@ final class Cluster {
    * room for sleepers only if they lack that too.
    */
   long lackToDrain(NodePlan node) {
-    long room =
-        nodes().stream()
-            .filter(NodePlan::isOpen)
-            .mapToLong(other -> Math.max(0, Room.CAN_WAIT.on(other)))
-            .sum();
-    return Math.max(0, node.planned() - room) + node.view().wakeRoom();
+    if (openRoom < 0) {
+      openRoom =
+          nodes().stream()
+              .filter(NodePlan::isOpen)
+              .mapToLong(other -> Math.max(0, Room.CAN_WAIT.on(other)))
+              .sum();
+    }
+    return Math.max(0, node.planned() + node.total().writes() - openRoom) + node.view().wakeRoom();
   }
 
   /** The nodes that take copies, emptiest first. */
@@ -244,7 +321,7 @@ final class Cluster {
   private List<NodePlan> byFill(long perEmptyCopy) {
     record Ranked(NodePlan node, double fill) {}
     ToLongFunction<NodePlan> bytes =
-        node -> node.planned() + node.total().extra() + perEmptyCopy * node.total().empty();
+        node -> node.load() + node.extraPastReserve() + perEmptyCopy * node.total().empty();
     return nodes().stream()
         .filter(this::takesCopies)
         .map(node -> new Ranked(node, (double) bytes.applyAsLong(node) / node.budget()))

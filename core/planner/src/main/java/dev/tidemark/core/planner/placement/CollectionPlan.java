@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The adviser's picture of one collection, with the moves that it has just proposed. */
 final class CollectionPlan {
+  private final WriteRoom writeRoom = new WriteRoom();
   private final Map<ShardSet, Long> saved = new HashMap<>();
   private final Map<ShardSet, Long> largest = new HashMap<>();
   private Briefing.CollectionView view;
@@ -187,6 +188,28 @@ final class CollectionPlan {
     return largest.computeIfAbsent(shards, _ -> Footprint.largestSegment(view.state(), shards));
   }
 
+  /** Takes in what its small writes have added since the last call. {@code step} is its nodes'. */
+  void wrote(long bytes, long step, long nowMs) {
+    ShardSet all = spec().allShards();
+    long parts = Math.max(1, asked.size() / copies());
+    writeRoom.follow(bytes, saved(all) - uncharged(all), parts * step, nowMs);
+  }
+
+  boolean isFed() {
+    return writeRoom.bytes() > 0;
+  }
+
+  /** The {@link WriteRoom} of some shards. */
+  long forWrites(ShardSet shards) {
+    return writeRoom.bytes() * shards.size() / spec().shards();
+  }
+
+  /** What its serving copy adds to a node's {@linkplain NodePlan#load load}. */
+  long loadOn(NodePlan node) {
+    ShardSet served = servedOn(node);
+    return planned(served) + forWrites(served);
+  }
+
   /** The part of {@link #saved} which is in no ledger. */
   private long uncharged(ShardSet shards) {
     return demand.charge(shards) + view.unbuiltPerShard() * shards.size();
@@ -208,16 +231,17 @@ final class CollectionPlan {
     ShardSet held = heldOn(node);
     int incoming = served.isEmpty() || inSyncOn(node).containsAll(served) ? 0 : 1;
     if (!served.isEmpty() && askedOn(node).isEmpty()) {
-      return new NodePlan.Booking(0, 0, 0, 0, saved(held), incoming, 0);
+      return new NodePlan.Booking(0, 0, 0, 0, 0, saved(held) + forWrites(held), incoming, 0);
     } else if (spec().onDemand()) {
       // A stream of wakes must not use up the budget of moves.
-      return new NodePlan.Booking(0, 0, 0, 0, 0, view.inSync().isEmpty() ? 0 : incoming, 0);
+      return new NodePlan.Booking(0, 0, 0, 0, 0, 0, view.inSync().isEmpty() ? 0 : incoming, 0);
     }
     return new NodePlan.Booking(
         saved(held),
         uncharged(held),
         saved(held) - saved(served),
         planned(served) - saved(served),
+        forWrites(served),
         0,
         incoming,
         isEmpty() ? 1 : 0);

@@ -16,9 +16,9 @@ final class Cost {
     /** Bytes past a node's line, or that a change lacks there. */
     OVERFLOW(Room.NEEDED),
     /** Copies of shards that the user asked for, and that have no node. */
-    MISSING(Room.NEEDED),
+    MISSING(Room.ASKED),
     /** Those whose node has long been down, cannot load them, or has no room for them. */
-    FAILING(Room.CAN_WAIT),
+    FAILING(Room.RESTORING),
     /** Copies of shards that share a machine. */
     MACHINE(Room.OPTIONAL),
     /** Copies of shards on draining nodes. */
@@ -29,7 +29,10 @@ final class Cost {
     SURPLUS(Room.OPTIONAL),
     /** Bytes in the writers' headroom. They go before a write is refused ({@code HeadroomTest}). */
     HEADROOM(Room.OPTIONAL),
-    /** How unevenly the nodes are filled, with a price for each split copy and each byte moved. */
+    /**
+     * How uneven the room is that is left once writes have theirs, with a price for each split copy
+     * and each byte moved.
+     */
     IMBALANCE(Room.OPTIONAL);
 
     final Room room;
@@ -50,7 +53,16 @@ final class Cost {
   private static final double PRICE_OF_MOVING = 0.53;
 
   /** Each part of a split copy costs every search a message. This is in budgets. */
-  static final double PRICE_OF_A_PART = 0.04;
+  static final double PRICE_OF_A_PART = 0.06;
+
+  /** A node with this much less room than the mean, about a seventh, is worth a swap. */
+  private static final double SHORT_OF_THE_MEAN = 0.15;
+
+  /** With so many steps of room it is not, whatever the others have. */
+  private static final int AMPLE_STEPS = 6;
+
+  /** The strain gets no steeper past this fill, since writes may want more room than there is. */
+  private static final double STEEPEST_FILL = 0.995;
 
   private final double[] amounts = new double[TERMS.length];
 
@@ -89,15 +101,12 @@ final class Cost {
     return 0;
   }
 
-  /** Adds what a node's terms change by when it and its slot grow so much, or shrink. */
-  void addNode(NodePlan node, long bytes, long slotBytes) {
+  /** Adds what a node's terms change by as its copies, their writes' room and its slot grow. */
+  void addNode(NodePlan node, long bytes, long forWrites, long slotBytes) {
     addPast(Term.OVERFLOW, node.excess(), bytes + slotBytes);
     addPast(Term.HEADROOM, node.inHeadroom(), bytes);
-    long planned = node.planned();
-    add(
-        Term.IMBALANCE,
-        node.budget() * (strain(fill(node, planned + bytes)) - strain(fill(node, planned)))
-            + PRICE_OF_MOVING * Math.max(0, bytes));
+    long load = bytes + forWrites;
+    add(Term.IMBALANCE, strain(node, load) + PRICE_OF_MOVING * Math.max(0, load));
   }
 
   private void addPast(Term term, long past, long bytes) {
@@ -107,19 +116,36 @@ final class Cost {
   /** Whether moving even the first byte from one node to another would even them out. */
   static boolean isUneven(NodePlan from, NodePlan to) {
     return (from.inHeadroom() > 0 && to.inHeadroom() < 0)
-        || slope(fill(from, from.planned())) - slope(fill(to, to.planned())) > PRICE_OF_MOVING;
+        || slope(from.fill()) - slope(to.fill()) > PRICE_OF_MOVING;
   }
 
-  private static double fill(NodePlan node, long bytes) {
-    return Math.clamp((double) bytes / (node.budget() - node.view().step()), 1e-9, 1 - 1e-9);
+  /**
+   * Whether a node has little room, and clearly less than one of the mean fill. One that keeps some
+   * of the reserve may use a step of that.
+   */
+  static boolean isShort(NodePlan node, double meanFill) {
+    long load = node.load() - Math.min(node.reserved(), node.view().step());
+    return node.capacity() - load < AMPLE_STEPS * node.view().step()
+        && slope((double) load / node.capacity()) - slope(meanFill) > SHORT_OF_THE_MEAN;
+  }
+
+  /** What a node's strain changes by when its {@linkplain NodePlan#load load} grows so much. */
+  static double strain(NodePlan node, long bytes) {
+    double capacity = node.capacity();
+    return capacity * (strain((node.load() + bytes) / capacity) - strain(node.fill()));
   }
 
   /** It is steep at both ends, so an empty node draws copies and a full one sheds them. */
   private static double strain(double fill) {
-    return fill * Math.log(fill) + (1 - fill) * Math.log(1 - fill);
+    double near = bounded(fill);
+    return near * Math.log(near) + (1 - near) * Math.log(1 - near) + (fill - near) * slope(near);
   }
 
   private static double slope(double fill) {
-    return Math.log(fill / (1 - fill));
+    return Math.log(bounded(fill) / (1 - bounded(fill)));
+  }
+
+  private static double bounded(double fill) {
+    return Math.clamp(fill, 1e-9, STEEPEST_FILL);
   }
 }

@@ -17,10 +17,10 @@ import java.util.stream.Collectors;
  */
 final class ExtraCopies {
   /** So many copies come first, and then they double. The first few are what ends the overload. */
-  private static final int FIRST_WAVE = 4;
+  static final int FIRST_WAVE = 4;
 
   /** Each part of a copy costs every search a message, and every seal a load. */
-  private static final int MAX_PARTS = 4;
+  private static final int MAX_PARTS = Reserve.GATHERED ? 4 : 32;
 
   private final Cluster cluster;
   private final Heat heat;
@@ -28,22 +28,32 @@ final class ExtraCopies {
   /** The hot collections whose next copy fits nowhere. */
   private final Set<CollectionPlan> lackingRoom = new HashSet<>();
 
+  /** Whether this answer has dropped a copy. */
+  private boolean freed;
+
   ExtraCopies(Cluster cluster, Heat heat) {
     this.cluster = cluster;
     this.heat = heat;
   }
 
-  /** Follows the nodes' reports, and returns the collections that are hot or just were. */
+  /**
+   * Follows the nodes' reports, drops the copies that are no longer wanted, and returns the
+   * collections that are hot or just were.
+   */
   Set<CollectionPlan> review() {
     Set<CollectionPlan> concerned = heat.review(!lackingRoom.isEmpty());
+    freed = false;
+    concerned.forEach(this::trim);
     lackingRoom.removeIf(each -> heat.wantedCopies(each) <= each.placedCopies());
     return concerned;
   }
 
-  /** Gives a collection the copies that it wants. One that lacked room tries once a round. */
+  /**
+   * Gives a collection the copies that it wants. One that lacked room tries once a round, or when
+   * some came free.
+   */
   void adjust(CollectionPlan collection, boolean round) {
-    trim(collection);
-    if (round || !lacksRoom(collection)) {
+    if (round || freed || !lacksRoom(collection)) {
       lackingRoom.remove(collection);
       if (!add(collection)) {
         lackingRoom.add(collection);
@@ -91,6 +101,7 @@ final class ExtraCopies {
     }
     if (!dropped.isEmpty()) {
       cluster.propose(collection, dropped, false);
+      freed = true;
     }
   }
 
@@ -110,7 +121,16 @@ final class ExtraCopies {
     NodePlan node = cluster.node(copy);
     return node.view().lost()
         || Layout.isFailing(collection.troubleOf(copy))
-        || node.view().draining();
+        || node.view().draining()
+        || crowdsWrites(collection, node);
+  }
+
+  /** Half of their room may be taken, or a copy would go at each small rise of a feed. */
+  private static boolean crowdsWrites(CollectionPlan collection, NodePlan node) {
+    long writes = node.total().writes() + collection.forWrites(collection.servedOn(node));
+    return collection.askedOn(node).isEmpty()
+        && writes > 0
+        && Room.OPTIONAL.on(node) + node.total().expected() < -writes / 2;
   }
 
   /** Places the next wave of copies, each in one proposal. Says whether there was room for it. */
@@ -133,8 +153,11 @@ final class ExtraCopies {
       // Later waves leave room for the first wave of the next collection to turn hot (HeatTest).
       boolean later = placed >= first;
       ToLongFunction<NodePlan> room =
-          node -> Room.OPTIONAL.on(node) - (later ? node.view().step() : 0);
-      int maxParts = placed < heat.wantedEvenIfSplit(collection) ? MAX_PARTS : 1;
+          node ->
+              Room.OPTIONAL.on(node) - collection.forWrites(all) - (later ? node.view().step() : 0);
+      // A collection that has cooled gives up its room first, which may take a whole copy.
+      boolean splits = placed < heat.wantedEvenIfSplit(collection) && !heat.anyHasCooled();
+      int maxParts = splits ? MAX_PARTS : 1;
       List<Copy> parts = parts(collection, lacking, maxParts, targets(collection), room);
       if (parts.isEmpty()) {
         return false;

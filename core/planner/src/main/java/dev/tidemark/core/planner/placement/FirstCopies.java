@@ -19,7 +19,9 @@ import dev.tidemark.model.TidemarkException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,17 @@ public record FirstCopies(
    * What a collection needs, and ways to place all its copies, best first. The nodes may have
    * changed since.
    */
-  public record Plan(Need need, List<List<Copy>> ways) {}
+  public record Plan(Need need, List<List<Copy>> ways) {
+    /** Whether a way that was found earlier, perhaps for another backup, has the same copies. */
+    private boolean mayTake(List<Copy> way) {
+      return Copy.shardsOf(way).equals(need.spec().allShards())
+          && ways.stream().anyMatch(its -> count(its) == count(way));
+    }
+
+    private static int count(List<Copy> way) {
+      return way.stream().mapToInt(copy -> copy.shards().size()).sum();
+    }
+  }
 
   /**
    * Has the adviser make a plan, which is null while the nodes have yet to report. {@code state}
@@ -77,8 +89,8 @@ public record FirstCopies(
   }
 
   /**
-   * The copies of the first way that fits now. It throws if none does. An on-demand collection
-   * arrives asleep, with no copy, and must only be able to wake.
+   * The copies of the first way that fits now. It throws if none does, and that counts as demand.
+   * An on-demand collection arrives asleep, with no copy, and must only be able to wake.
    */
   public List<Copy> thatFit(@Nullable Plan plan) {
     if (plan == null || planner.nodes().stream().noneMatch(NodeState::isOpen)) {
@@ -95,15 +107,69 @@ public record FirstCopies(
       }
       return List.of();
     }
+    Optional<List<Copy>> cleared =
+        allocator
+            .arrival()
+            .filter(it -> plan.mayTake(it.way()))
+            .map(Allocator.Arrival::way)
+            .filter(way -> way.stream().allMatch(copy -> isOpenTo(need, copy)));
     List<Copy> best =
-        plan.ways().stream()
+        Stream.concat(plan.ways().stream(), cleared.stream())
             .filter(way -> way.stream().allMatch(copy -> isOpenTo(need, copy)))
             .min(Comparator.comparingLong(way -> lack(need, way)))
             .orElseThrow(FirstCopies::nodesAreNotUp);
-    if (lack(need, best) > 0) {
-      throw noRoom(need, "the query nodes lack " + lack(need, best) + " bytes for its copies");
+    long lack = lack(need, best);
+    if (lack == 0) {
+      return best;
     }
-    return best;
+    List<Copy> way = cleared.orElse(best);
+    if (!canBeCleared(need, way)) {
+      throw noRoom(need, "the query nodes lack " + lack + " bytes for its copies");
+    }
+    Map<String, Long> bytes =
+        way.stream().collect(Collectors.toMap(Copy::node, copy -> roomOf(need, copy)));
+    allocator.await(new Allocator.Arrival(way, bytes));
+    throw new TidemarkException(
+        ErrorCode.BACKLOG,
+        "there is no room yet: the query nodes lack %d bytes for the collection's copies, and other shards are moving out of their way. Try again, and add nodes if this lasts"
+            .formatted(lack));
+  }
+
+  /** What a copy takes of a node, whose slot must hold its largest segment. */
+  private long roomOf(Need need, Copy copy) {
+    Ledger ledger = ledgers.of(planner.node(copy.node()));
+    return need.of(copy.shards())
+        + ledger.line(Ledger.Line.ROWS, 0)
+        - ledger.line(Ledger.Line.ROWS, need.largestSegment());
+  }
+
+  /**
+   * Whether each copy would fit its node alone, and the cell has the room for all of them. As for a
+   * refused write, the writers' headroom does not count.
+   */
+  private boolean canBeCleared(Need need, List<Copy> way) {
+    long room = 0;
+    for (NodeState node : planner.nodes()) {
+      Ledger ledger = ledgers.of(node);
+      long line = ledger.line(Ledger.Line.ROWS, 0) - ledger.step();
+      room += node.isOpen() ? Math.max(0, line - staying(node)) : 0;
+    }
+    for (Copy copy : way) {
+      long bytes = roomOf(need, copy);
+      if (bytes > ledgers.of(planner.node(copy.node())).line(Ledger.Line.ROWS, 0)) {
+        return false;
+      }
+      room -= bytes;
+    }
+    return room >= 0;
+  }
+
+  /** What a node keeps, but for the old ends of moves. */
+  private static long staying(NodeState node) {
+    return node.replicas().stream()
+        .filter(replica -> !replica.servedShards().isEmpty())
+        .mapToLong(replica -> replica.share().firm())
+        .sum();
   }
 
   private boolean isOpenTo(Need need, Copy copy) {

@@ -30,8 +30,9 @@ final class Heat {
 
   /**
    * A search that uses a split copy takes about three times the CPU, most of it for messages. So
-   * copies are split only if those asked for would be this busy alone, and only until no node is
-   * hot. Counting extra ones too would let the order of the first reports decide.
+   * copies are split only if those asked for would be this busy alone. Counting extra ones too
+   * would let the order of the first reports decide. The first wave is split until no node is hot,
+   * and later ones only until none is this busy.
    */
   private static final double OVERLOADED = 0.8;
 
@@ -99,6 +100,15 @@ final class Heat {
     return busy.contains(node);
   }
 
+  /** Whether a collection has extra copies that it would give up to one that lacks room. */
+  boolean anyHasCooled() {
+    return widened.keySet().stream().anyMatch(this::hasCooled);
+  }
+
+  private boolean hasCooled(CollectionPlan collection) {
+    return copiesFor(load(collection), WARM) <= collection.copies();
+  }
+
   void forget(CollectionPlan collection) {
     widened.remove(collection);
     hotMs.remove(collection);
@@ -162,7 +172,7 @@ final class Heat {
     int most = Math.min(nodes, worthMaking(collection));
     boolean overloaded = load / collection.copies() > OVERLOADED;
     int copies = Math.min(copiesFor(load, WARM), most);
-    int evenIfSplit = overloaded ? Math.min(copiesFor(load, HOT), most) : 0;
+    int evenIfSplit = overloaded ? Math.min(evenIfSplit(collection, load), most) : 0;
     if (copies > wantedCopies(collection) || evenIfSplit > wantedEvenIfSplit(collection)) {
       want(
           collection,
@@ -176,15 +186,14 @@ final class Heat {
     Widened old = Objects.requireNonNull(widened.get(collection));
     double load = load(collection);
     old.loads().accept(load);
-    if (old.askedCopies() != collection.copies()
-        || (roomWanted && copiesFor(load, WARM) <= collection.copies())) {
+    if (old.askedCopies() != collection.copies() || (roomWanted && hasCooled(collection))) {
       widened.remove(collection);
     } else if (cluster.now() - old.since() >= PERIOD_MS) {
       double mean = old.loads().getAverage();
       want(
           collection,
           Math.min(old.copies(), copiesFor(mean, WARM)),
-          Math.min(old.evenIfSplit(), copiesFor(mean, HOT)));
+          Math.min(old.evenIfSplit(), evenIfSplit(collection, mean)));
     }
   }
 
@@ -199,6 +208,11 @@ final class Heat {
     } else {
       widened.remove(collection);
     }
+  }
+
+  private static int evenIfSplit(CollectionPlan collection, double load) {
+    int firstWave = collection.copies() + ExtraCopies.FIRST_WAVE;
+    return Math.max(Math.min(copiesFor(load, HOT), firstWave), copiesFor(load, OVERLOADED));
   }
 
   /** How many copies would each use {@code share} of their nodes. */

@@ -54,7 +54,10 @@ final class MoveRules {
 
   /** Each room that a move to this node may turn out to have. */
   List<Long> rooms(NodePlan to) {
-    return EnumSet.range(most, Room.OPTIONAL).stream().map(room -> room(to, room)).toList();
+    return EnumSet.range(most, Room.OPTIONAL).stream()
+        .map(room -> room(to, room))
+        .distinct()
+        .toList();
   }
 
   private long room(NodePlan node, Room room) {
@@ -62,7 +65,11 @@ final class MoveRules {
       // Others sleep to make room, but its own shards there are in no node's sum (SleepTest).
       return Room.NEEDED.on(node) + node.view().wakeRoom() - weigh(collection.heldOn(node));
     }
-    return firstRoom == null ? room.on(node) : firstRoom.applyAsLong(node);
+    if (firstRoom != null) {
+      return firstRoom.applyAsLong(node);
+    }
+    ShardSet all = collection.spec().allShards();
+    return room.on(node) - (room.sparesFeeds() ? collection.forWrites(all) : 0);
   }
 
   /** A first look, before it is known what the move gains. */

@@ -158,8 +158,8 @@ final class MoveSearch {
           .forEach(past -> sizes.add(past + rules.weigh(served) / served.size()));
     }
     if (from != null && to != null) {
-      double apart = (double) from.planned() / from.budget() - (double) to.planned() / to.budget();
-      sizes.add((long) (SHARE_OF_GAP * apart * Math.min(from.budget(), to.budget())));
+      double apart = from.fill() - to.fill();
+      sizes.add((long) (SHARE_OF_GAP * apart * Math.min(from.capacity(), to.capacity())));
     }
     return sizes;
   }
@@ -214,8 +214,12 @@ final class MoveSearch {
     if (collection.spec().onDemand()) {
       return; // No node keeps its bytes.
     }
-    long bytes = rules.weigh(after) - rules.weigh(collection.servedOn(node));
-    change.addNode(node, bytes, node.slotGrowth(collection, after));
+    ShardSet served = collection.servedOn(node);
+    change.addNode(
+        node,
+        rules.weigh(after) - rules.weigh(served),
+        collection.forWrites(after) - collection.forWrites(served),
+        node.slotGrowth(collection, after));
   }
 
   private Move.Reluctance reluctance(Move move) {

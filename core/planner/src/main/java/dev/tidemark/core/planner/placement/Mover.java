@@ -31,11 +31,13 @@ final class Mover {
 
   private final Cluster cluster;
   private final Heat heat;
+  private final Swaps swaps;
   private long effortLeft;
 
-  Mover(Cluster cluster, Heat heat) {
+  Mover(Cluster cluster, Heat heat, Swaps swaps) {
     this.cluster = cluster;
     this.heat = heat;
+    this.swaps = swaps;
   }
 
   void begin() {
@@ -53,14 +55,17 @@ final class Mover {
 
   /**
    * Spreads a new collection for its expected size, all at once. If it is too large for that, it
-   * takes what room there is. The size was only a hint, so what is still left goes anywhere.
+   * takes what room there is, the reserve last. The size was only a hint, so what is still left
+   * goes anywhere.
    */
   private boolean placeNew(CollectionPlan collection) {
     ToLongFunction<NodePlan> share =
         node -> node.budget() / FIRST_SHARE - collection.planned(collection.servedOn(node));
+    ToLongFunction<NodePlan> besideReserve = node -> Room.CAN_WAIT.on(node) - node.reserved();
     List<ToLongFunction<NodePlan>> rooms =
         List.of(
-            node -> Math.min(Room.CAN_WAIT.on(node), share.applyAsLong(node)),
+            node -> Math.min(besideReserve.applyAsLong(node), share.applyAsLong(node)),
+            besideReserve,
             Room.CAN_WAIT::on,
             _ -> Long.MAX_VALUE);
     for (ToLongFunction<NodePlan> room : rooms) {
@@ -119,18 +124,24 @@ final class Mover {
   }
 
   /**
-   * The nodes that overflow, and in a new round those that are far fuller than another, the fullest
-   * last. One that has refused a write waits for no round.
+   * The nodes that overflow, and in a new round those that are short of room or far fuller than
+   * another, the fullest last. One that has refused a write waits for no round.
    */
   List<NodePlan> nodesToRelieve(boolean round) {
     List<NodePlan> open = round && !cluster.isOutage() ? cluster.byFill() : List.of();
+    double mean = open.isEmpty() ? 1 : cluster.meanFill();
     return cluster.nodes().stream()
         .filter(NodePlan::isLive)
         .filter(
             node ->
                 (node.excess() > 0 && (round || node.total().refused() > 0))
-                    || (!open.isEmpty() && Cost.isUneven(node, open.getFirst())))
-        .sorted(Comparator.comparingDouble(node -> (double) node.excess() / node.budget()))
+                    || (!open.isEmpty()
+                        && !cluster.isTrading(node)
+                        && (Cost.isShort(node, mean) || Cost.isUneven(node, open.getFirst()))))
+        .sorted(
+            Comparator.comparingDouble(
+                    (NodePlan node) -> (double) Math.max(0, node.excess()) / node.budget())
+                .thenComparingDouble(NodePlan::fill))
         .toList();
   }
 
@@ -138,10 +149,17 @@ final class Mover {
   boolean relieve(NodePlan node) {
     effortLeft -= cluster.nodes().size();
     boolean overflows = node.excess() > 0;
+    if (cluster.isTrading(node) && !overflows) {
+      return false;
+    }
+    List<NodePlan> byFill = cluster.byFill();
     List<NodePlan> targets =
         Cluster.firstOfEachZone(
-            cluster.byFill(),
-            target -> overflows ? Room.NEEDED.on(target) > 0 : Cost.isUneven(node, target));
+            byFill,
+            target ->
+                overflows
+                    ? Room.NEEDED.on(target) > 0
+                    : Cost.isUneven(node, target) && isFree(target));
     var moves = new ArrayList<Move.Weighed>();
     for (CollectionPlan collection : node.collections()) {
       var search = new MoveSearch(collection, layout(collection), cluster, null);
@@ -149,13 +167,39 @@ final class Mover {
       effortLeft -= search.effort();
       search.best().ifPresent(moves::add);
     }
-    if (apply(moves.stream().min(Move.Weighed.BEST_FIRST))) {
+    Optional<Move.Weighed> best = moves.stream().min(Move.Weighed.BEST_FIRST);
+    if ((!overflows && swap(node, byFill, best)) || apply(best)) {
       return true;
     } else if (overflows
         && !clear(Room.NEEDED, node.collections().stream().flatMap(it -> wantsToLeave(it, node)))) {
       part(node, targets);
     }
     return false;
+  }
+
+  private boolean isFree(NodePlan target) {
+    return cluster.takesOptionalCopies(target) && !target.isSaturated();
+  }
+
+  /** Begins a swap if the node is short of room, and one does more for it than the best move. */
+  private boolean swap(NodePlan node, List<NodePlan> byFill, Optional<Move.Weighed> move) {
+    if (move.filter(it -> it.gain() != Cost.Term.IMBALANCE).isPresent()
+        || cluster.isOutage()
+        || !node.isOpen()
+        || !isFree(node)
+        || !Cost.isShort(node, cluster.meanFill())) {
+      return false;
+    }
+    double toBeat = move.map(it -> it.change().of(Cost.Term.IMBALANCE)).orElse(0.0);
+    List<NodePlan> emptier =
+        byFill.stream().filter(it -> it.isOpen() && isFree(it) && it.fill() < node.fill()).toList();
+    var targets = new LinkedHashSet<>(Cluster.firstOfEachZone(emptier, _ -> true));
+    // A node whose copies are all large can trade only with one that has much room.
+    emptier.stream().filter(it -> it.reserved() > 0).forEach(targets::add);
+    Optional<Swaps.Swap> swap = swaps.best(node, targets).filter(it -> it.change() < toBeat);
+    effortLeft -= swaps.takeEffort();
+    swap.ifPresent(swaps::begin);
+    return swap.isPresent();
   }
 
   /**
@@ -192,7 +236,7 @@ final class Mover {
                     term != Cost.Term.DRAINING
                         || cluster.lackToDrain(Objects.requireNonNull(want.from())) == 0);
     return term.room != Room.OPTIONAL
-        && clear(term.room.isUrgent() ? Room.NEEDED : Room.CAN_WAIT, wants);
+        && clear(term.room == Room.ONLY_COPY ? Room.NEEDED : term.room, wants);
   }
 
   /** The fewest of a copy's first shards whose going would make room. */

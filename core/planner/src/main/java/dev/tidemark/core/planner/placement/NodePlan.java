@@ -19,13 +19,21 @@ final class NodePlan {
    * @param refused how much of {@code kept} is that write's
    * @param leaving how much of {@code kept} stays only until its new copy is in sync
    * @param expected what its copies are expected to grow by
-   * @param extra the bytes of copies beyond those asked for
+   * @param writes the {@link WriteRoom} of its copies
+   * @param extra the bytes of copies beyond those asked for, with the room for their writes
    * @param incoming how many of its copies are still being loaded
    * @param empty how many of its copies have next to nothing yet
    */
   record Booking(
-      long kept, long refused, long leaving, long expected, long extra, int incoming, int empty) {
-    static final Booking NONE = new Booking(0, 0, 0, 0, 0, 0, 0);
+      long kept,
+      long refused,
+      long leaving,
+      long expected,
+      long writes,
+      long extra,
+      int incoming,
+      int empty) {
+    static final Booking NONE = new Booking(0, 0, 0, 0, 0, 0, 0, 0);
 
     Booking plus(Booking other, int sign) {
       return new Booking(
@@ -33,6 +41,7 @@ final class NodePlan {
           refused + sign * other.refused,
           leaving + sign * other.leaving,
           expected + sign * other.expected,
+          writes + sign * other.writes,
           extra + sign * other.extra,
           incoming + sign * other.incoming,
           empty + sign * other.empty);
@@ -55,6 +64,9 @@ final class NodePlan {
 
   /** What the ledger has charged beyond the copies' versions, such as a rewrite that grows. */
   private long unlisted;
+
+  /** How much more than the others it is to keep free. See {@link Reserve}. */
+  private long reserved;
 
   NodePlan(Briefing.NodeView view) {
     this.view = view;
@@ -150,7 +162,7 @@ final class NodePlan {
 
   /** What its ledger would keep, were the proposed moves made and the refusals granted. */
   long kept() {
-    return total.kept() + unlisted;
+    return total.kept() + unlisted + view.awaited();
   }
 
   /**
@@ -159,7 +171,39 @@ final class NodePlan {
    * send their collection from node to node for ever ({@code PlacementTest}).
    */
   long planned() {
-    return total.kept() - total.leaving() + total.expected();
+    return total.kept() - total.leaving() + total.expected() + view.awaited();
+  }
+
+  /** That, the room for its writes and its part of the reserve: what balance evens out. */
+  long load() {
+    return planned() + total.writes() + reserved;
+  }
+
+  void reserve(long bytes) {
+    reserved = bytes;
+  }
+
+  long reserved() {
+    return reserved;
+  }
+
+  /** What its copies for heat take beyond its part of the reserve. */
+  long extraPastReserve() {
+    return Math.max(0, total.extra() - reserved);
+  }
+
+  /** The load at which small writes have no room left. */
+  long capacity() {
+    return Math.max(1, view.comfortable());
+  }
+
+  double fill() {
+    return (double) load() / capacity();
+  }
+
+  /** Whether a copy of the collection stays here only until its replacement is in sync. */
+  boolean isLeftBy(CollectionPlan collection) {
+    return bookings.getOrDefault(collection, Booking.NONE).leaving() > 0;
   }
 
   /** What must move to other nodes. It is negative if there is that much to spare. */

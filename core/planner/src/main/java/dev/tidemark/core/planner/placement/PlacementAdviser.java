@@ -23,9 +23,16 @@ final class PlacementAdviser {
   /** An answer has so many proposals at most, so that recording them is a short step. */
   private static final int MAX_PROPOSALS = 16;
 
+  private static final long LONGEST_PAUSE_MS = 32_000;
+
+  /** How long a node is left as it is, after a search for balance has found nothing. */
+  private record Pause(long ms, long until) {}
+
   private final Cluster cluster;
   private final Heat heat;
   private final ExtraCopies extras;
+  private final Reserve reserve;
+  private final Swaps swaps;
   private final Mover mover;
 
   /** The collections with something wrong in their own terms, and what the last search gave. */
@@ -40,6 +47,8 @@ final class PlacementAdviser {
   private final SequencedSet<CollectionPlan> toImprove = new LinkedHashSet<>();
   private final SequencedSet<NodePlan> toRelieve = new LinkedHashSet<>();
 
+  private final Map<NodePlan, Pause> pauses = new HashMap<>();
+
   /** What is yet to be proposed of the last {@link Packing}. */
   private final Map<CollectionPlan, List<Copy>> packed = new LinkedHashMap<>();
 
@@ -50,7 +59,9 @@ final class PlacementAdviser {
     cluster = new Cluster(replaceAfterMs);
     heat = new Heat(cluster);
     extras = new ExtraCopies(cluster, heat);
-    mover = new Mover(cluster, heat);
+    reserve = new Reserve(cluster);
+    swaps = new Swaps(cluster, heat);
+    mover = new Mover(cluster, heat, swaps);
   }
 
   /** {@code whole} is false while the planner has more to tell, and nothing is proposed then. */
@@ -93,6 +104,7 @@ final class PlacementAdviser {
             .collect(Collectors.toSet());
     if (!open.containsAll(now)) {
       packed.clear();
+      pauses.clear();
       changed.addAll(misplaced.keySet());
       misplaced.replaceAll((_, _) -> Mover.Outcome.RESTING);
     }
@@ -111,6 +123,9 @@ final class PlacementAdviser {
     if (round) {
       roundAt = cluster.now() + ROUND_MS;
       toImprove.addAll(misplaced.keySet());
+      if (Reserve.GATHERED) {
+        reserve.review();
+      }
     }
     if (!pack()) {
       return;
@@ -124,6 +139,12 @@ final class PlacementAdviser {
     while (!toImprove.isEmpty() && hasTime()) {
       improve(toImprove.removeFirst());
     }
+    while (hasTime() && swaps.finishOne()) {
+      // Each has its second move proposed.
+    }
+    if (round) {
+      toRelieve.removeIf(node -> !isPressed(node));
+    }
     mover.nodesToRelieve(round).reversed().forEach(this::queue);
     while (!toRelieve.isEmpty() && hasTime()) {
       NodePlan node = toRelieve.removeFirst();
@@ -131,10 +152,19 @@ final class PlacementAdviser {
       node.collections().stream().filter(it -> !it.toPart().isEmpty()).forEach(changed::add);
       if (moved && node.excess() > 0) {
         toRelieve.addFirst(node);
-      } else if (!moved && !isPressed(node)) {
-        break; // On full nodes most searches for balance find nothing, and took half a core.
+      } else if (moved) {
+        pauses.remove(node);
+      } else if (!isPressed(node)) {
+        pause(node);
       }
     }
+  }
+
+  /** On full nodes most searches for balance find nothing, and took half a core. */
+  private void pause(NodePlan node) {
+    Pause last = pauses.get(node);
+    long ms = last == null ? ROUND_MS : Math.min(2 * last.ms(), LONGEST_PAUSE_MS);
+    pauses.put(node, new Pause(ms, cluster.now() + ms));
   }
 
   /** Places the collections that have rows but no nodes. No move may begin until it says true. */
@@ -190,9 +220,14 @@ final class PlacementAdviser {
   private void queue(NodePlan node) {
     if (isPressed(node) && !toRelieve.contains(node)) {
       toRelieve.addFirst(node);
-    } else {
+    } else if (!isPaused(node)) {
       toRelieve.add(node);
     }
+  }
+
+  private boolean isPaused(NodePlan node) {
+    Pause pause = pauses.get(node);
+    return pause != null && cluster.now() < pause.until();
   }
 
   private static boolean isPressed(NodePlan node) {

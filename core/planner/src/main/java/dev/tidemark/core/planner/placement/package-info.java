@@ -11,9 +11,10 @@
  *       Cluster} of {@code NodePlan}s and {@code CollectionPlan}s.
  *   <li>{@code Mover} picks the nodes to try, and {@code MoveSearch} the best shards to move to one
  *       of them. {@code MoveRules} says what no move may do, and {@code Room} how much of a node it
- *       may take. {@code Clearing} makes way where none fits.
+ *       may take. {@code Clearing} makes way where none fits, and {@code Swaps} evens out full
+ *       nodes. A copy weighs its bytes and its {@code WriteRoom}.
  *   <li>Apart from all that, {@code Heat} says how many copies a hot collection wants, and {@code
- *       ExtraCopies} places and drops them.
+ *       ExtraCopies} places and drops them. {@code Reserve} keeps room for them.
  * </ol>
  */
 package dev.tidemark.core.planner.placement;
