@@ -20,7 +20,7 @@ final class ExtraCopies {
   static final int FIRST_WAVE = 4;
 
   /** Each part of a copy costs every search a message, and every seal a load. */
-  private static final int MAX_PARTS = Reserve.GATHERED ? 4 : 32;
+  private static final int MAX_PARTS = 4;
 
   private final Cluster cluster;
   private final Heat heat;

@@ -123,9 +123,7 @@ final class PlacementAdviser {
     if (round) {
       roundAt = cluster.now() + ROUND_MS;
       toImprove.addAll(misplaced.keySet());
-      if (Reserve.GATHERED) {
-        reserve.review();
-      }
+      reserve.review();
     }
     if (!pack()) {
       return;

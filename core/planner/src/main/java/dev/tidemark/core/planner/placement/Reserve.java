@@ -14,9 +14,6 @@ import java.util.List;
  * emptier, and a write or a repair takes the room like any other.
  */
 final class Reserve {
-  /** With false the room stays in slivers, and a copy for heat may have 32 parts instead. */
-  static final boolean GATHERED = true;
-
   /** So many nodes take the first wave of copies, and there is one more for each hundred. */
   private static final int NODES = 4;
 
