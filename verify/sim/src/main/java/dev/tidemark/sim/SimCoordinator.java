@@ -262,6 +262,7 @@ final class SimCoordinator extends SimProcess {
         // draw.
       }
       if (message instanceof ToPeer.Command command) {
+        sim.lengths.sent(command);
         // What a deposed planner hears does not keep its successor from finding a node silent.
         if (sim.log.leader == SimCoordinator.this) {
           sim.barrier.answered(to, command.session());

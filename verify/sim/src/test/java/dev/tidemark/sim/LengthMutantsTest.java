@@ -24,6 +24,8 @@ class LengthMutantsTest {
           | return tail.log().lastThrough(change.number()); | break; | WRONG_ANSWER
           the floor does not rise with an offer | planner/feed/Lengths.java \
           | promotedAt = now; publishFloor(); | promotedAt = now; | WENT_BACKWARDS
+          an assignment that waited takes an entry back | planner/session/Sessions.java \
+          | runtime.replicas().lengths().withLastOffer(assignment) | assignment | lacks the last offer
           a ceiling lies below the floor | planner/state/ReplicaSet.java \
           | served().length(), served().version())); | served().length(), served().base())); \
           | WENT_BACKWARDS

@@ -30,9 +30,6 @@ public final class RoutePins {
 
   private volatile @Nullable Admission admitting;
 
-  /** The latest length that it has heard of. That can overtake the offer of a route. */
-  private @Nullable Served latest;
-
   /** When it left the oldest route that is still pinned. */
   volatile long pinnedSinceMs = Long.MAX_VALUE;
 
@@ -45,8 +42,7 @@ public final class RoutePins {
   public void offer(CollectionSpec spec, Route route, Version version, Served served, long nowMs) {
     Admission old = admitting;
     if (old == null || old.route.id() != route.id()) {
-      Served longest = latest != null && isLonger(latest, served) ? latest : served;
-      replace(new Admission(spec, route, version, longest, old, unpinned), nowMs);
+      replace(new Admission(spec, route, version, served, old, unpinned), nowMs);
     }
   }
 
@@ -54,15 +50,12 @@ public final class RoutePins {
    * Admits searches at a longer tail from now on, if that is on the base that it admits them at.
    */
   public void lengthen(Served served) {
-    latest = latest == null || latest.version() < served.version() ? served : latest;
     Admission old = admitting;
-    if (old != null && isLonger(served, old.served)) {
+    if (old != null
+        && old.served.base() == served.base()
+        && old.served.version() < served.version()) {
       admitAt(old.at(served)).forEach(Search::routeChanged);
     }
-  }
-
-  private static boolean isLonger(Served some, Served other) {
-    return some.base() == other.base() && some.version() > other.version();
   }
 
   /** Returns the searches that waited. */
@@ -75,7 +68,6 @@ public final class RoutePins {
 
   /** Admits no more searches. Those running keep their pins. */
   public void stop(long nowMs) {
-    latest = null;
     if (admitting != null) {
       replace(null, nowMs);
     }

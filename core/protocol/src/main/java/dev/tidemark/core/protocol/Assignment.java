@@ -65,6 +65,12 @@ public record Assignment(
     this(collection, spec, current, next, slices, staged, offer, entry, null, null);
   }
 
+  /** The same with a later length on its current, which the copies have reached. */
+  public Assignment at(Served later) {
+    return new Assignment(
+        collection, spec, current, next, slices, staged, offer, entry, nextSpec, later);
+  }
+
   /** This node's objects of a waiting change: a seal that loads ahead, or a staged replacement. */
   public record Staged(long change, List<StoredObject> objects) {}
 }

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.feed;
 
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which length of one collection's tail is current. The log releases each entry and gives it a
@@ -62,6 +64,7 @@ public final class Lengths {
   /** The entries of live nodes have been told of every version up to this one. */
   private long offered;
 
+  private @Nullable Served lastOffer;
   private boolean reached;
 
   private long committedChange;
@@ -185,7 +188,20 @@ public final class Lengths {
       return false;
     }
     offered = current.version();
+    lastOffer = current;
     return true;
+  }
+
+  /**
+   * Brings an assignment that has waited for the log up to date. A length may have been offered
+   * meanwhile, and its route would take the entry back to the one before until the next write.
+   */
+  public Assignment withLastOffer(Assignment made) {
+    return lastOffer != null
+            && lastOffer.base() == made.current().number()
+            && (made.served() == null || made.served().version() <= lastOffer.version())
+        ? made.at(lastOffer)
+        : made;
   }
 
   private boolean isCommitted(Write write) {

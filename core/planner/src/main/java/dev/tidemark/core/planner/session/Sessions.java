@@ -293,7 +293,7 @@ public final class Sessions {
             if (!session.released.isEmpty()) {
               session.released.remove(assignment.collection());
             }
-            session.assignments.add(assignment);
+            session.assignments.add(runtime.replicas().lengths().withLastOffer(assignment));
           });
     }
   }
