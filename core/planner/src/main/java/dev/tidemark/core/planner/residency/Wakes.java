@@ -524,8 +524,12 @@ public final class Wakes {
     sleep.place(collection, collection.state().placement().assign(copies));
   }
 
-  /** For a collection that is dropped, or no longer on demand. */
+  /**
+   * For a collection that is dropped, or no longer on demand. A dropped one's wake must end before
+   * the next round, which would try to place it ({@code DroppedWakeTest}).
+   */
   public void forget(CollectionRuntime collection) {
+    Optional.ofNullable(wakes.get(collection.replicas())).ifPresent(due::add);
     uses.forget(collection.name());
     wokenFor.remove(collection.name());
     ledgers.wakeRoom().forget(collection.name());
