@@ -15,6 +15,7 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Residency;
@@ -283,6 +284,7 @@ class HeapSharesTest {
   @ValueSource(booleans = {false, true})
   void callsShareTheRoomForReceiptsWithTheNamesThatTheyLeave(boolean newNames) {
     var nearlyFull = new Catalog();
+    nearlyFull.replay(new CatalogRecord.LevelRaised(FeatureLevels.THIRD));
     List<CatalogRecord> receipts =
         new Random(1)
             .longs(SMALL.receipts() - 1_000)
