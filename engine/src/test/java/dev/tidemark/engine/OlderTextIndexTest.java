@@ -2,14 +2,9 @@ package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
-import dev.tidemark.engine.flat.Format2;
-import dev.tidemark.model.Content;
 import dev.tidemark.model.IndexSettings;
-import dev.tidemark.model.Piece;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -36,7 +31,7 @@ class OlderTextIndexTest extends ShelfTest {
     shelf.summarize();
     List<String> today = answers();
 
-    shelf.pieces.replaceAll(this::inFormat2);
+    shelf.pieces.replaceAll(shelf::withTitlesInFormat2);
     assertThat(answers()).hasSizeGreaterThan(60).isEqualTo(today);
     shelf.summarize();
     assertThat(answers()).isEqualTo(today);
@@ -60,19 +55,5 @@ class OlderTextIndexTest extends ShelfTest {
         .flatMap(search -> shelf.search(shelf.slice(), search.limit(100).build()).hits().stream())
         .map(hit -> hit.id() + " " + hit.score())
         .toList();
-  }
-
-  private Piece inFormat2(Piece piece) {
-    Content content = piece.content();
-    RowTable table = shelf.engine.readRows(shelf.spec(), shelf.read(content.rows()));
-    var parser = new RowParser(shelf.spec());
-    List<Object> titles =
-        IntStream.range(0, table.size())
-            .mapToObj(row -> table.isDelete(row) ? null : table.fields(row, parser).at(0))
-            .toList();
-    IndexSettings settings = shelf.spec().indexes().get("title");
-    var label = IndexLabel.of(shelf.spec().fields().getFirst(), settings, content);
-    var built = new BuiltIndex("title", settings, ByteBuffer.wrap(Format2.index(label, titles)));
-    return new Piece(piece.segment().with(shelf.upload(built)), piece.shards());
   }
 }

@@ -361,7 +361,7 @@ final class Samples {
     };
   }
 
-  private String id() {
+  String id() {
     int n = random.nextInt(ids);
     return List.of("", "product-number-", "😀", "\uFFFD").get(n % 4) + n;
   }

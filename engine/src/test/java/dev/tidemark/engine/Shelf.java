@@ -1,8 +1,10 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
+import dev.tidemark.engine.flat.Format2;
 import dev.tidemark.engine.search.Queries;
 import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.engine.tail.TailRows;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,6 +152,21 @@ final class Shelf implements AutoCloseable {
     Piece piece = pieces.get(place);
     Index index = upload(builder().rebuild(piece.content(), field, this::read));
     pieces.set(place, new Piece(piece.segment().with(index), piece.shards()));
+  }
+
+  /** The same piece with the index that an older pipeline would give its first field. */
+  Piece withTitlesInFormat2(Piece piece) {
+    Content content = piece.content();
+    RowTable table = engine.readRows(spec(), read(content.rows()));
+    var parser = new RowParser(spec());
+    List<Object> titles =
+        IntStream.range(0, table.size())
+            .mapToObj(row -> table.isDelete(row) ? null : table.fields(row, parser).at(0))
+            .toList();
+    IndexSettings settings = spec().indexes().get("title");
+    var label = IndexLabel.of(spec().fields().getFirst(), settings, content);
+    var built = new BuiltIndex("title", settings, ByteBuffer.wrap(Format2.index(label, titles)));
+    return new Piece(piece.segment().with(upload(built)), piece.shards());
   }
 
   void summarize() throws IOException {

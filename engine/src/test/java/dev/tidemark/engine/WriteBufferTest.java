@@ -1,37 +1,53 @@
 package dev.tidemark.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.Filter;
 import dev.tidemark.api.Json;
+import dev.tidemark.api.Limits;
 import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.Sort;
+import dev.tidemark.api.VectorQuery;
+import dev.tidemark.engine.flat.SmallCache;
 import dev.tidemark.engine.history.LastRevision;
 import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.TidemarkException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,10 +66,15 @@ class WriteBufferTest {
   /** What built segments answered at a length. */
   private record Asked(long length, SearchRequest request, String answer) {}
 
+  private interface Searcher {
+    Partial search(Searchable copy, Query query, ShardSet shards);
+  }
+
   @TempDir Path folder;
 
   private final List<TailEntry> tail = new ArrayList<>();
   private SplittableRandom random;
+  private Searcher searcher = (copy, query, some) -> copy.search(query, some, Shelf.noDeadline());
   private Shelf shelf;
   private Samples samples;
   private ShopSamples shop;
@@ -143,6 +164,221 @@ class WriteBufferTest {
   }
 
   @Test
+  void aBaseInFormat2AnswersAsBuiltSegmentsDo() throws IOException {
+    begin(2);
+    shelf.pieces.replaceAll(shelf::withTitlesInFormat2);
+    compareWhileWriting(30, this::lines);
+  }
+
+  @Test
+  void readersThatNothingKeepsAreMadeAgain() throws IOException {
+    begin(1, SmallCache.engineWith(0));
+    // Short lines move long rows, and so pay for few of their readers.
+    String notes = IntStream.range(0, 400).mapToObj(n -> "w" + n).collect(joining(" "));
+    shelf.seal(rows(40, n -> "{'id':'long%d','title':'oak','notes':'%s'}".formatted(n, notes)));
+    rest = shelf.slice();
+    WriteBuffer buffer = replayed();
+    buffer.append(write(rows(40, "{'id':'long%d','_patch':true,'look':[1,2,3,4]}"::formatted)));
+    compareWhileWriting(buffer, 20, this::lines);
+  }
+
+  @Test
+  void aSearchThatIsSplitAmongCoresAnswersTheSame() throws IOException {
+    begin(2);
+    var helped = new AtomicInteger();
+    IdleCores other =
+        (_, job) -> {
+          helped.incrementAndGet();
+          Runnable help = () -> job.run(Shelf::noDeadline, HeapAllowance.unlimited(), () -> true);
+          CompletableFuture.runAsync(help).join();
+        };
+    for (int seal = 0; seal < 6; seal++) {
+      shelf.seal(samples.batch(20));
+    }
+    // Each segment seems to take a millisecond.
+    Deadline slow = () -> pause(Duration.ofMillis(1));
+    searcher =
+        (copy, query, some) -> copy.search(query, some, slow, HeapAllowance.unlimited(), other);
+    compareWhileWriting(4, () -> samples.edits(60));
+    assertThat(helped).hasPositiveValue();
+  }
+
+  private static long pause(Duration time) {
+    LockSupport.parkNanos(time.toNanos());
+    return Shelf.noDeadline();
+  }
+
+  /** With four dimensions a graph finds the nearest rows surely, so the answers are the same. */
+  @Test
+  void patchedRowsAreFoundInTheirVectorGraph() throws IOException {
+    begin(0);
+    shelf.seal(rows(7_000, n -> "{'id':'v%d','price':%d,'look':%s}".formatted(n, n, vector())));
+    shelf.compact(_ -> true, shards, true);
+    WriteBuffer buffer = replayed();
+    var nearest = SearchRequest.builder().filter(List.of(Filter.gt("price", 500)));
+    for (String patch : List.of("'price':1", "'title':'oak'", "'look':[1,1,1,1]", "'price':900")) {
+      IntFunction<String> line =
+          _ -> "{'id':'v%d','_patch':true,%s}".formatted(random.nextInt(7_000), patch);
+      buffer.append(write(rows(patch.contains("look") ? 3 : 700, line)));
+      for (int search = 0; search < 10; search++) {
+        float[] target = {random.nextFloat(), random.nextFloat(), random.nextFloat(), -1};
+        compare(buffer, nearest.vector(new VectorQuery("look", target, 0, null, 0)).build());
+      }
+    }
+  }
+
+  private List<Double> vector() {
+    return random.doubles(4, -1, 1).boxed().toList();
+  }
+
+  @Test
+  void aPatchThat060SavedKeepsItsLimitOnARowsLength() throws IOException {
+    begin(0);
+    String half = "elm ".repeat(150_000);
+    shelf.seal(rows(1, _ -> "{'id':'stored','title':'%s'}".formatted(half)));
+    WriteBuffer buffer = replayed();
+    buffer.append(write(rows(1, _ -> "{'id':'arrived','title':'%s'}".formatted(half))));
+    for (String id : List.of("stored", "arrived")) {
+      for (String notes : List.of("ash", "rug " + half)) {
+        write(rows(1, _ -> "{'id':'%s','_patch':true,'notes':'%s'}".formatted(id, notes)));
+        tail.add(limited(tail.removeLast()));
+        buffer.append(tail.getLast());
+      }
+    }
+    assertThat(buffer.ignoredAt(buffer.length()).byShard()).containsExactly(Map.entry(0, 2L));
+    compare(buffer, SearchRequest.builder().text("ash").select(List.of("notes")).build());
+  }
+
+  private static TailEntry limited(TailEntry entry) {
+    ShardLines its = entry.lines().getFirst();
+    var lines = new ShardLines(its.shard(), its.bytes(), 1, 0, 1, 1);
+    return new TailEntry(entry.change(), entry.age(), entry.stretch(), 0, List.of(lines));
+  }
+
+  /** Together with those that they replace, they pass the limit. Their runs are cut by length. */
+  @Test
+  void rewrittenKeywordsAreSearchedWhileTheLiveOnesKeepToTheLimit() throws IOException {
+    begin(0);
+    int count = Limits.MAX_SEARCHED_KEYWORD_BYTES / 2 / 4_000 + 100;
+    IntFunction<String> line =
+        n -> "{'id':'k%d','brand':'b%d %s'}".formatted(n, random.nextInt(), ".".repeat(3_990) + n);
+    shelf.seal(rows(count, line));
+    WriteBuffer buffer = replayed();
+    buffer.append(write(rows(count - 50, line)));
+    for (int n : new int[] {7, count / 2, count - 70, count - 1}) {
+      var search = SearchRequest.builder().query("" + n).weights(Map.of("brand", 1.0));
+      assertThat(compare(buffer, search.build()).hits()).isNotEmpty();
+    }
+  }
+
+  /** Past 32,768 patches of one segment, a field has layers of every size. */
+  @Test
+  void longFeedsOfPatchesAnswerAtLengthsInAnyOrder() throws IOException {
+    begin(8);
+    WriteBuffer buffer = replayed();
+    var asked = new ArrayList<Asked>();
+    for (int size : new int[] {1_000, 23, 1, 1, 2_000, 40, 70_000, 31, 1_100}) {
+      buffer.append(write(rows(size, _ -> patchOfOneField())));
+      asked.addAll(askBuilt(12));
+      asked.subList(asked.size() - 6, asked.size()).forEach(each -> check(buffer, each));
+    }
+    Collections.shuffle(asked, random);
+    asked.forEach(each -> check(buffer, each));
+  }
+
+  private String patchOfOneField() {
+    int n = random.nextInt(100);
+    List<String> values =
+        List.of(
+            "'price':" + n,
+            "'rev':" + n,
+            "'brand':'b%d'".formatted(n),
+            "'title':'oak w%d'".formatted(n));
+    return "{'id':'%s','_patch':true,%s}".formatted(samples.id(), values.get(random.nextInt(4)));
+  }
+
+  @Test
+  void aSearchThatRunsOutOfTimeLeavesLessForTheNext() throws IOException {
+    WriteBuffer buffer = afterLongReplay();
+    SearchRequest request =
+        SearchRequest.builder().text("oak").filter(List.of(Filter.gt("price", 3))).build();
+    var asked = new Asked(buffer.length(), request, text(answer(build(tail), request)));
+    var timeouts = new AtomicInteger();
+    searcher =
+        (copy, query, some) -> {
+          while (true) {
+            // The search itself asks for the time about 35 times, and each step once.
+            var looks = new AtomicInteger();
+            Deadline soon =
+                () ->
+                    looks.incrementAndGet() > 45
+                        ? System.nanoTime() - 1_000_000_000
+                        : Shelf.noDeadline();
+            try {
+              return copy.search(query, some, soon, HeapAllowance.unlimited(), IdleCores.NONE);
+            } catch (TidemarkException e) {
+              assertThat(e.code()).isEqualTo(ErrorCode.TIMEOUT);
+              assertThat(timeouts.incrementAndGet()).isLessThan(100);
+            }
+          }
+        };
+    check(buffer, asked);
+    assertThat(timeouts).hasValueGreaterThan(1);
+  }
+
+  @Test
+  void aSearchMakesLargeReadersOnlyWithTheHeapForThem() throws IOException {
+    WriteBuffer buffer = afterLongReplay();
+    Searchable copy = buffer.at(buffer.length());
+    var bySort = SearchRequest.builder().sort(List.of(Sort.asc("price")));
+    for (var request :
+        List.of(SearchRequest.builder(), bySort, SearchRequest.builder().text("oak"))) {
+      Query query = Query.compile(shelf.spec(), request.build());
+      Runnable small =
+          () ->
+              copy.search(
+                  query, shards, Shelf::noDeadline, new HeapAllowance(64 << 10), IdleCores.NONE);
+      assertThatThrownBy(small::run).isInstanceOf(HeapAllowance.Exceeded.class);
+      copy.search(query, shards, Shelf.noDeadline());
+      small.run();
+    }
+  }
+
+  private WriteBuffer afterLongReplay() throws IOException {
+    begin(8);
+    String title = "oak elm ".repeat(60);
+    write(rows(6_000, n -> "{'id':'n%d','price':%d,'title':'%s'}".formatted(n, n, title)));
+    write(rows(30_000, _ -> patchOfOneField()));
+    return replayed();
+  }
+
+  private List<Row> rows(int count, IntFunction<String> line) {
+    String body = IntStream.range(0, count).mapToObj(line).collect(joining("\n"));
+    return new RowParser(shelf.spec()).parseLines(body.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private void compareWhileWriting(int writes, Supplier<List<Row>> lines) throws IOException {
+    compareWhileWriting(replayed(), writes, lines);
+  }
+
+  private void compareWhileWriting(WriteBuffer buffer, int writes, Supplier<List<Row>> lines)
+      throws IOException {
+    var asked = new ArrayList<Asked>();
+    for (int step = 0; step < writes; step++) {
+      buffer.append(write(lines.get()));
+      asked.addAll(askBuilt(4));
+      asked.subList(asked.size() - 4, asked.size()).forEach(each -> check(buffer, each));
+      check(buffer, asked.get(random.nextInt(asked.size())));
+    }
+  }
+
+  private SearchResponse compare(WriteBuffer buffer, SearchRequest request) throws IOException {
+    SearchResponse expected = answer(build(tail), request);
+    check(buffer, new Asked(buffer.length(), request, text(expected)));
+    return expected;
+  }
+
+  @Test
   void searchesNeedNoLockBesideTheWriter() throws Exception {
     begin(5);
     WriteBuffer buffer = replayed();
@@ -214,9 +450,13 @@ class WriteBufferTest {
 
   /** Few ids make long histories. Many make segments that are searched by masks. */
   private void begin(int seed) throws IOException {
+    begin(seed, Engine.configured());
+  }
+
+  private void begin(int seed, Engine engine) throws IOException {
     random = new SplittableRandom(seed);
     BuildRules rules = Samples.rules(List.of(1, 4, 3, 70).get(seed % 4)).inEpoch(5);
-    shelf = new Shelf(Engine.configured(), seed % 5 == 4 ? quantized(rules) : rules, folder);
+    shelf = new Shelf(engine, seed % 5 == 4 ? quantized(rules) : rules, folder);
     int ids = List.of(12, 150, 1_500).get(seed % 3);
     samples = new Samples(random, shelf.spec(), ids);
     shop = new ShopSamples(random, shelf.spec());
@@ -353,8 +593,8 @@ class WriteBufferTest {
             1,
             round ->
                 List.of(
-                    copy.search(round, first, Shelf.noDeadline()),
-                    copy.search(round, shards.minus(first), Shelf.noDeadline()),
+                    searcher.search(copy, round, first),
+                    searcher.search(copy, round, shards.minus(first)),
                     rest.search(round, round.shards().minus(shards), Shelf.noDeadline())));
   }
 

@@ -20,8 +20,9 @@ public final class BufferBase {
    * One of the segments that the slice searches.
    *
    * @param patched the same rows with what the slice's patches have made of them
+   * @param takesTextLayers whether a row stays in it when a text is patched
    */
-  public record Segment(PieceRows stored, RowTable patched, BitSet dead) {}
+  public record Segment(PieceRows stored, RowTable patched, BitSet dead, boolean takesTextLayers) {}
 
   private final List<Segment> segments;
 
@@ -59,6 +60,10 @@ public final class BufferBase {
       segment++;
     }
     return segment;
+  }
+
+  boolean takesTextLayers(int number) {
+    return segments.get(segmentOf(number)).takesTextLayers;
   }
 
   long newestSeal() {

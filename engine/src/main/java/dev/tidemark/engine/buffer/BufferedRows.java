@@ -72,6 +72,10 @@ public final class BufferedRows {
     paidBytes = BufferCharge.ofFirstReaders(spec);
   }
 
+  public CollectionSpec spec() {
+    return parser.spec();
+  }
+
   /** The number of the base's newest write. */
   public long baseLength() {
     return baseLength;
@@ -133,11 +137,12 @@ public final class BufferedRows {
 
   /** The values of an arrival that is live at a length. */
   public RowFields fieldsOfArrival(int index, long at) {
-    RowState last =
-        latest.find(
-            arrivals.get(index).key,
-            it -> it.at(at) instanceof RowState then && then.arrival == index);
+    RowState last = latest.find(arrivals.get(index).key, it -> isIn(it.at(at), index));
     return fieldsOf(Objects.requireNonNull(Objects.requireNonNull(last).at(at)));
+  }
+
+  private static boolean isIn(@Nullable RowState state, int arrival) {
+    return state != null && state.arrival == arrival;
   }
 
   /** The values that a patch gives a field, or null if it does not name that. */
@@ -207,7 +212,7 @@ public final class BufferedRows {
       }
     }
     RowMark before = history.settled(0);
-    Effect effect = history.add(step, row) ? effectOf(row, existed) : Effect.IGNORED;
+    Effect effect = history.add(step, row) ? effectOf(row, existed, key, last) : Effect.IGNORED;
     RowMark after = history.settled(0);
 
     if (effect == Effect.IGNORED) {
@@ -225,14 +230,18 @@ public final class BufferedRows {
     return last == null || last.mark == null ? base.markOf(shard, id, parser) : last.mark;
   }
 
-  private static Effect effectOf(Row line, boolean existed) {
+  private Effect effectOf(Row line, boolean existed, int key, @Nullable RowState last) {
     if (line.delete()) {
       return Effect.DELETED;
     }
     if (!line.edit().patch() || !existed) {
       return Effect.WRITTEN;
     }
-    return LayerSizes.namesOnlyColumns(line) ? Effect.PATCHED : Effect.MOVED;
+    boolean inBase = last == null || last.arrival == RowState.NO_ARRIVAL;
+    boolean stays =
+        LayerSizes.namesOnlyColumns(line)
+            || (!LayerSizes.namesVector(line) && (!inBase || base.takesTextLayers(key)));
+    return stays ? Effect.PATCHED : Effect.MOVED;
   }
 
   private int namedBy(Row line) {

@@ -29,7 +29,7 @@ public final class RowState {
     /** It changed some fields, and left the row in its home. */
     PATCHED,
 
-    /** It changed some fields, and gave the row a new home. */
+    /** It changed a vector, or a text that its home could not take, so the row has a new home. */
     MOVED
   }
 

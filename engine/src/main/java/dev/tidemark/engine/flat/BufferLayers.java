@@ -1,82 +1,84 @@
 package dev.tidemark.engine.flat;
 
 import com.carrotsearch.hppc.IntHashSet;
-import dev.tidemark.engine.SortableBytes;
 import dev.tidemark.engine.buffer.RowState;
 import dev.tidemark.engine.flat.BufferReaders.Key;
-import dev.tidemark.engine.flat.LayerWriter.Cell;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the {@link Layer layers} that buffered patches put over one field of a {@link
- * ChangedSegment}, when a search reads that field.
+ * Makes the layers that buffered patches put over one field of a {@link ChangedSegment}, when a
+ * search reads that field.
  *
  * <p>Which changes each layer covers follows from their count alone, as the digits of a number do.
  * So lengths that are near each other share all layers but the smallest, in whatever order searches
  * ask for them.
  */
-final class BufferLayers {
+abstract sealed class BufferLayers<T> permits PatchedColumn, PatchedText {
   /** A layer ends at a multiple of one of these. None has more changes than the first. */
   private static final int[] UNITS = {1 << 15, 1 << 10, 1 << 5, 1};
-
-  /** The objects that read a layer. */
-  private static final int READER_BYTES = 704;
 
   /** A layer of so many bytes takes about a tenth of a millisecond to merge. */
   private static final int LARGE_BYTES = 32 << 10;
 
-  /** A step's heap for each byte of the layers that it merges, and for each new value. */
-  private static final int HEAP_PER_BYTE = 8;
+  /** A step's heap for each byte of the layers that it merges. */
+  private static final int HEAP_PER_BYTE = 6;
 
-  private static final int HEAP_PER_VALUE = 192;
+  /** The same for each value that it reads from a line. */
+  private static final int HEAP_PER_VALUE = 96;
 
-  /** The cells of the changes from one to below another, or null if they have none. */
-  private record Span(int from, int to, @Nullable Layer layer) {
-    long bytes() {
-      return 32 + (layer == null ? 0 : READER_BYTES + layer.length());
-    }
-  }
+  /** What the change with a number gave a row. */
+  record Patch(int change, int row, List<?> values) {}
+
+  /**
+   * The layer of the changes from one to below another, or null if none names the field.
+   *
+   * @param regular false if it lies on a step of a longer span. A column's layer depends on how
+   *     those beneath it are cut, so such a one may only be merged with them.
+   */
+  private record Span<T>(int from, int to, @Nullable T layer, long bytes, boolean regular) {}
 
   /** Oldest first. */
-  private record Stack(List<Span> spans) {
-    int end() {
-      return spans.isEmpty() ? 0 : spans.getLast().to;
-    }
-  }
+  private record Stack<T>(List<Span<T>> spans) {}
 
   private record SpanKey(Key field, int from, int to) {}
 
-  private static final Stack EMPTY = new Stack(List.of());
-
-  private final ChangedSegment segment;
+  final ChangedSegment segment;
+  final int place;
   private final BufferReaders readers;
   private final Key key;
 
   BufferLayers(ChangedSegment segment, int place) {
     this.segment = segment;
+    this.place = place;
     readers = segment.readers;
     key = new Key(segment.owner, BufferReaders.Kind.LAYERS, place);
   }
 
+  /**
+   * One layer in place of {@code merged}, with some patches on top.
+   *
+   * @param patches newest first, and no two of one row
+   */
+  abstract T write(List<T> beneath, List<T> merged, List<Patch> patches);
+
+  /** The most heap that it takes. */
+  abstract long bytesOf(T layer);
+
   /** Those of the first so many changes, oldest first. */
-  List<Layer> after(int count) {
-    Stack newest = newest();
-    if (newest.end() == count) {
-      return layersOf(newest.spans);
-    }
-    var spans = new ArrayList<Span>(UNITS.length);
+  final List<T> after(int count) {
+    var spans = new ArrayList<Span<T>>(UNITS.length);
     for (int from = segment.firstChange; from < count; from = spans.getLast().to) {
-      spans.add(spanOf(from, endOf(from, count), spans, newest));
-      if (spans.getLast().to > newest.end()) {
-        keep(spans);
-      }
+      int to = endOf(from, count);
+      Span<T> known = find(from, to);
+      spans.add(known != null ? known : make(from, to, spans));
     }
     return layersOf(spans);
   }
 
-  private int endOf(int from, int count) {
+  private static int endOf(int from, int count) {
     int unit = 0;
     while (count - from < UNITS[unit]) {
       unit++;
@@ -84,100 +86,123 @@ final class BufferLayers {
     return unit == 0 ? from + UNITS[0] : count - (count - from) % UNITS[unit];
   }
 
-  private Span spanOf(int from, int to, List<Span> beneath, Stack newest) {
-    Span known = find(from, to, newest);
-    if (known != null) {
-      return known;
-    }
-    var within = new ArrayList<Span>(UNITS.length);
-    long bytes = 0;
-    for (Span span : newest.spans) {
-      if (span.from == (within.isEmpty() ? from : within.getLast().to) && span.to <= to) {
-        within.add(span);
-        bytes += span.bytes();
-      }
-    }
-    BufferWork.needs(HEAP_PER_BYTE * bytes);
-    if (bytes < LARGE_BYTES) {
-      return make(from, to, beneath, within);
-    }
-    return readers.inTurn(
-        () ->
-            find(from, to, newest()) instanceof Span made ? made : make(from, to, beneath, within));
-  }
-
-  private @Nullable Span find(int from, int to, Stack newest) {
-    for (Span span : newest.spans) {
-      if (span.from == from && span.to == to) {
+  @SuppressWarnings("unchecked") // A field has one kind of layer.
+  private @Nullable Span<T> find(int from, int to) {
+    for (Span<T> span : newest()) {
+      if (span.regular && span.from == from && span.to == to) {
         return span;
       }
     }
     return readers.findRecent(new SpanKey(key, from, to), Span.class);
   }
 
-  /** {@code within} cover its first changes. */
-  private Span make(int from, int to, List<Span> beneath, List<Span> within) {
-    BufferWork.beginStep();
-    List<Cell> cells = cellsOf(within.isEmpty() ? from : within.getLast().to, to);
-    List<Layer> merged = layersOf(within);
-    Layer layer = merged.isEmpty() ? null : merged.getFirst();
-    if (!cells.isEmpty() || merged.size() > 1) {
-      RowsObject rows = segment.segment().rows;
-      var lower = new ArrayList<>(rows.layers());
-      lower.addAll(layersOf(beneath));
-      layer = LayerWriter.write(rows.under(lower), merged, cells);
+  private Span<T> make(int from, int to, List<Span<T>> beneath) {
+    var within = new ArrayList<Span<T>>(UNITS.length);
+    int end = from;
+    for (Span<T> span : newest()) {
+      if (span.from == end && span.to <= to && (span.regular || end > from)) {
+        within.add(span);
+        end = span.to;
+      }
     }
-    var span = new Span(from, to, layer);
-    readers.keepRecent(new SpanKey(key, from, to), span, span.bytes());
+    for (int next; (next = endOfStep(end, to)) < to; end = next) {
+      List<Span<T>> lower = joined(beneath, within);
+      within.add(step(end, next, lower, List.of(), within.isEmpty()));
+    }
+    long bytes = sumOf(within);
+    BufferWork.needs(HEAP_PER_BYTE * bytes);
+    if (bytes < LARGE_BYTES) {
+      return step(from, to, beneath, within, true);
+    }
+    return readers.inTurn(
+        () ->
+            Objects.requireNonNullElseGet(
+                find(from, to), () -> step(from, to, beneath, within, true)));
+  }
+
+  private int endOfStep(int from, int to) {
+    int end = from;
+    for (long bytes = 0; end < to && bytes < BufferWork.STEP_BYTES; end++) {
+      RowState change = segment.changes.get(end);
+      bytes += rowOf(change) == RunOrder.ELSEWHERE ? 0 : change.lineLength();
+    }
+    return end;
+  }
+
+  /** {@code within} cover its first changes. */
+  private Span<T> step(
+      int from, int to, List<Span<T>> beneath, List<Span<T>> within, boolean regular) {
+    BufferWork.beginStep();
+    List<Patch> patches = patchesOf(within.isEmpty() ? from : within.getLast().to, to);
+    List<T> merged = layersOf(within);
+    T layer = merged.isEmpty() ? null : merged.getFirst();
+    if (!patches.isEmpty() || merged.size() > 1) {
+      layer = write(layersOf(beneath), merged, patches);
+    }
+    var span = new Span<>(from, to, layer, 40 + (layer == null ? 0 : bytesOf(layer)), regular);
+    List<Span<T>> spans = joined(beneath, List.of(span));
+    synchronized (readers) {
+      if (regular) {
+        readers.keepRecent(new SpanKey(key, from, to), span, span.bytes);
+      }
+      if (newest().isEmpty() || newest().getLast().to <= to) {
+        readers.keep(key, new Stack<>(spans), 64 + sumOf(spans));
+      }
+    }
     return span;
   }
 
-  /** The last values that some changes gave each row. */
-  private List<Cell> cellsOf(int from, int to) {
-    var cells = new ArrayList<Cell>();
+  private List<Patch> patchesOf(int from, int to) {
+    var patches = new ArrayList<Patch>();
     var rows = new IntHashSet();
     long heap = 0;
     for (int at = to - 1; at >= from; at--) {
       RowState change = segment.changes.get(at);
-      boolean counts = change.mayName(key.place()) && !change.leavesHome();
-      int row = counts ? segment.rowOf(change.formerHome()) : RunOrder.ELSEWHERE;
-      counts = row != RunOrder.ELSEWHERE && !rows.contains(row);
-      List<?> values = counts ? segment.buffer.patchOf(change, key.place()) : null;
+      int row = rowOf(change);
+      boolean counts = row != RunOrder.ELSEWHERE && !rows.contains(row);
+      List<?> values = counts ? segment.buffer.patchOf(change, place) : null;
       if (values != null) {
-        var sortable = new ArrayList<byte[]>(values.size());
-        for (Object value : values) {
-          sortable.add(SortableBytes.of(value));
-          heap += HEAP_PER_VALUE + 3L * sortable.getLast().length;
-        }
+        heap += HEAP_PER_VALUE * (1L + values.size());
         BufferWork.needs(heap);
         rows.add(row);
-        cells.add(new Cell(Layer.slotOfValues(key.place()), row, sortable));
+        patches.add(new Patch(at, row, values));
       }
     }
-    return cells;
+    return patches;
   }
 
-  private Stack newest() {
-    Stack stack = readers.find(key, Stack.class);
-    return stack == null ? EMPTY : stack;
+  /** The row of a change, if that may be a patch of this field of this segment. */
+  private int rowOf(RowState change) {
+    return change.mayName(place) && !change.leavesHome()
+        ? segment.rowOf(change.formerHome())
+        : RunOrder.ELSEWHERE;
   }
 
-  private void keep(List<Span> spans) {
-    var stack = new Stack(List.copyOf(spans));
-    long bytes = 64;
-    for (Span span : spans) {
-      bytes += span.bytes();
+  /** Those for the most changes that a search has asked for. */
+  @SuppressWarnings("unchecked") // As above.
+  private List<Span<T>> newest() {
+    Stack<T> stack = readers.find(key, Stack.class);
+    return stack == null ? List.of() : stack.spans;
+  }
+
+  private static <T> List<Span<T>> joined(List<Span<T>> lower, List<Span<T>> upper) {
+    var all = new ArrayList<Span<T>>(lower.size() + upper.size());
+    all.addAll(lower);
+    all.addAll(upper);
+    return all;
+  }
+
+  private static <T> long sumOf(List<Span<T>> spans) {
+    long bytes = 0;
+    for (int at = 0; at < spans.size(); at++) {
+      bytes += spans.get(at).bytes;
     }
-    synchronized (readers) {
-      if (stack.end() > newest().end()) {
-        readers.keep(key, stack, bytes);
-      }
-    }
+    return bytes;
   }
 
-  private static List<Layer> layersOf(List<Span> spans) {
-    var layers = new ArrayList<Layer>(spans.size());
-    for (Span span : spans) {
+  private static <T> List<T> layersOf(List<Span<T>> spans) {
+    var layers = new ArrayList<T>(spans.size());
+    for (Span<T> span : spans) {
       if (span.layer != null) {
         layers.add(span.layer);
       }

@@ -5,14 +5,12 @@ import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.engine.PatchedSegment;
 import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SpillOutput;
-import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.buffer.BufferedRows;
 import dev.tidemark.engine.buffer.StateList;
 import dev.tidemark.engine.flat.BufferReaders.Key;
 import dev.tidemark.engine.flat.BufferReaders.Kind;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
-import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -21,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Some neighbours among a buffer's arrivals, with the readers of a segment. Its rows are numbered
@@ -144,14 +141,9 @@ final class BufferRun extends ChangedSegment {
     return new RunVectors(buffer, readers, key, field, settingsOf(place)).of(order);
   }
 
-  /** By the definition's analyzer. */
-  RunTerms terms(int place) {
-    Analysis analysis = Analysis.named(((IndexSettings.Text) settingsOf(place)).fullName());
-    return new RunTerms.Maker(buffer, readers, new Key(pieces, Kind.TERMS, place), analysis)
-        .of(order);
-  }
-
-  private IndexSettings settingsOf(int place) {
-    return Objects.requireNonNull(spec.indexes().get(spec.fields().get(place).name()));
+  @Override
+  TermIndex termsOf(int place) {
+    var key = new Key(pieces, Kind.TERMS, place);
+    return new RunTerms(buffer, readers, key, analysisOf(place)).of(order);
   }
 }

@@ -101,7 +101,7 @@ final class BufferedTerms implements Dictionary {
     return new BufferedTerms(first, lengths, entries, starts);
   }
 
-  /** Each must begin where the one before it ends. */
+  /** Each must begin at or after the end of the one before it. */
   static BufferedTerms join(List<BufferedTerms> all) {
     int half = all.size() / 2;
     return half == 0
@@ -117,8 +117,9 @@ final class BufferedTerms implements Dictionary {
       size -= places[term] >= 0 ? 1 : 0;
       bytes -= places[term] >= 0 ? later.textsAt(term) - later.starts[term] : 0;
     }
-    int[] allLengths = Arrays.copyOf(lengths, lengths.length + later.lengths.length);
-    System.arraycopy(later.lengths, 0, allLengths, lengths.length, later.lengths.length);
+    int shift = later.first - first;
+    int[] allLengths = Arrays.copyOf(lengths, shift + later.lengths.length);
+    System.arraycopy(later.lengths, 0, allLengths, shift, later.lengths.length);
     var joined =
         new BufferedTerms(first, allLengths, new byte[bytes + Long.BYTES], new int[size + 1]);
 
@@ -137,7 +138,7 @@ final class BufferedTerms implements Dictionary {
         written++;
       }
       for (int at = later.textsAt(term); at < later.starts[term + 1]; at += Short.BYTES) {
-        putNumber(joined.entries, end, lengths.length + later.numberAt(at));
+        putNumber(joined.entries, end, shift + later.numberAt(at));
         end += Short.BYTES;
       }
       joined.starts[written] = end;
@@ -222,9 +223,9 @@ final class BufferedTerms implements Dictionary {
     }
   }
 
-  /** How often a term stands in all its texts together. */
-  int count(int term) {
-    return (starts[term + 1] - textsAt(term)) / Short.BYTES;
+  /** No more texts than this have a term. */
+  int mostTexts(int term) {
+    return Math.min(lengths.length, (starts[term + 1] - textsAt(term)) / Short.BYTES);
   }
 
   boolean isRepeated(int term) {

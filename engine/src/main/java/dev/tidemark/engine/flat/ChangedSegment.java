@@ -1,13 +1,19 @@
 package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.RowFields;
+import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.buffer.BufferedRows;
 import dev.tidemark.engine.buffer.RowState;
 import dev.tidemark.engine.buffer.StateList;
 import dev.tidemark.engine.flat.BufferReaders.Key;
 import dev.tidemark.engine.flat.BufferReaders.Kind;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ColumnPatches;
+import dev.tidemark.model.IndexSettings;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +69,11 @@ abstract sealed class ChangedSegment permits ChangedSegment.Stored, BufferRun {
     }
 
     @Override
+    @Nullable TermIndex termsOf(int place) {
+      return segment.storedTextOf(buffer.spec().fields().get(place));
+    }
+
+    @Override
     AtLength at(long length) {
       int count = changesThrough(length);
       return count == 0
@@ -99,7 +110,20 @@ abstract sealed class ChangedSegment permits ChangedSegment.Stored, BufferRun {
   /** The values of a live row, or null if it is stored and unchanged. */
   abstract @Nullable RowFields fieldsOf(int row, long length);
 
+  /** A text field's index without the buffer's changes, if it has one. */
+  abstract @Nullable TermIndex termsOf(int place);
+
   abstract AtLength at(long length);
+
+  /** As the definition has them. */
+  final IndexSettings settingsOf(int place) {
+    CollectionSpec spec = buffer.spec();
+    return Objects.requireNonNull(spec.indexes().get(spec.fields().get(place).name()));
+  }
+
+  final Analysis analysisOf(int place) {
+    return Analysis.named(((IndexSettings.Text) settingsOf(place)).fullName());
+  }
 
   final int changesThrough(long length) {
     return changes.countThrough(length);
@@ -143,16 +167,39 @@ abstract sealed class ChangedSegment permits ChangedSegment.Stored, BufferRun {
     private final long length;
     private final int count;
 
+    /** By place, once a search has read them. */
+    private final AtomicReferenceArray<@Nullable List<TextPart>> texts;
+
     Changes(long length, int count) {
+      texts = new AtomicReferenceArray<>(buffer.spec().fields().size());
       this.length = length;
       this.count = count;
     }
 
     /** Those of one field, oldest first. They lie above the segment's own. */
     List<Layer> layersOf(int place) {
-      return changes.mayPatch(place)
-          ? new BufferLayers(ChangedSegment.this, place).after(count)
+      return changes.mayPatch(place) && ColumnPatches.covers(buffer.spec().fields().get(place))
+          ? new PatchedColumn(ChangedSegment.this, place).after(count)
           : List.of();
+    }
+
+    /** What a text field is searched in. */
+    List<TextPart> textOf(int place) {
+      List<TextPart> parts = texts.get(place);
+      if (parts == null) {
+        List<TextLayer> layers =
+            changes.mayPatch(place)
+                ? new PatchedText(ChangedSegment.this, place, analysisOf(place)).after(count)
+                : List.of();
+        parts = TextLayer.over(termsOf(place), layers, segment().rows.size());
+        texts.set(place, parts);
+      }
+      return parts;
+    }
+
+    /** Its rows without any of these changes. */
+    RowsObject beneath() {
+      return segment().rows;
     }
 
     /** The values of a live row, or null if it is stored and unchanged. */

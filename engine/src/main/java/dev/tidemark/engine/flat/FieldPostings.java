@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the {@link PostingList}s of a query's words in one field of one segment.
  *
+ * @param replaced as for a {@link TextPart}
  * @param values for a keyword. Its index lists values, each of which has rows of its own.
  * @param recount null unless the index has format 2
  */
 record FieldPostings(
     TermIndex index,
+    @Nullable RowSet replaced,
     @Nullable ValueWords values,
     LengthNorms norms,
     @Nullable Recount recount,
@@ -30,6 +32,7 @@ record FieldPostings(
     private final Block block = new Block();
     private final IntArrayList places = new IntArrayList();
     private final List<RowSet> sets = new ArrayList<>();
+    private final RowSet unmasked = new RowSet();
     private final SearchContext context;
     private int used;
 
@@ -51,9 +54,10 @@ record FieldPostings(
   }
 
   void ofWord(Variants word, BiConsumer<Closeness, PostingList> found) {
-    word.find(index, (closeness, place) -> ofTerm(place, rows -> found.accept(closeness, rows)));
+    word.find(
+        index, (closeness, place) -> ofTerm(place, rows -> found.accept(closeness, current(rows))));
     if (word.completions != null) {
-      ofCompletions(word.completions, rows -> found.accept(Closeness.COMPLETION, rows));
+      ofCompletions(word.completions, rows -> found.accept(Closeness.COMPLETION, current(rows)));
     }
   }
 
@@ -76,7 +80,11 @@ record FieldPostings(
           }
           return TextMatcher.allOf(all);
         },
-        found);
+        rows -> found.accept(current(rows)));
+  }
+
+  private PostingList current(PostingList rows) {
+    return replaced == null ? rows : new CurrentPostings(rows, replaced, scratch.unmasked);
   }
 
   private void ofTerm(int place, Consumer<PostingList> found) {

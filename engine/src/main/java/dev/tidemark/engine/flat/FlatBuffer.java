@@ -50,7 +50,11 @@ final class FlatBuffer implements WriteBuffer {
     var beneath = new ArrayList<BufferBase.Segment>();
     for (OpenSegment segment : base.segments()) {
       beneath.add(
-          new BufferBase.Segment(segment.rows(), segment.rows, base.deadIn(beneath.size())));
+          new BufferBase.Segment(
+              segment.rows(),
+              segment.rows,
+              base.deadIn(beneath.size()),
+              segment.takesTextLayers(spec)));
     }
     var numbered = new BufferBase(beneath);
     rows = new BufferedRows(spec, base.shards(), numbered);

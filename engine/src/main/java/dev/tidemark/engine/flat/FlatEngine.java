@@ -45,7 +45,7 @@ public final class FlatEngine implements Engine {
     this(new SearchCache(), false);
   }
 
-  private FlatEngine(SearchCache cache, boolean listsMarks) {
+  FlatEngine(SearchCache cache, boolean listsMarks) {
     this.cache = cache;
     this.listsMarks = listsMarks;
   }

@@ -8,11 +8,11 @@ final class ListedPostings implements PostingList {
   private final int count;
   private final Numbers rows;
   private final Numbers repeats;
-  private final Numbers lengths;
+  private final RowLengths lengths;
   private final LengthNorms norms;
   private RowList unscored;
 
-  ListedPostings(int count, Numbers rows, Numbers repeats, Numbers lengths, LengthNorms norms) {
+  ListedPostings(int count, Numbers rows, Numbers repeats, RowLengths lengths, LengthNorms norms) {
     this.count = count;
     this.rows = rows;
     this.repeats = repeats;

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lengths null for a keyword, whose rows all score 1
  */
-record MarkedPostings(RowSet rows, int size, @Nullable Numbers lengths, LengthNorms norms)
+record MarkedPostings(RowSet rows, int size, @Nullable RowLengths lengths, LengthNorms norms)
     implements PostingList {
-  MarkedPostings(RowSet rows, @Nullable Numbers lengths, LengthNorms norms) {
+  MarkedPostings(RowSet rows, @Nullable RowLengths lengths, LengthNorms norms) {
     this(rows, rows.size(), lengths, norms);
   }
 

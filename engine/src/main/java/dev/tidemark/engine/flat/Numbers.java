@@ -11,7 +11,7 @@ import java.nio.MappedByteBuffer;
  * The processor can then wait for many at once. An object's header provides the bytes before the
  * first.
  */
-final class Numbers {
+final class Numbers extends RowLengths {
   /** The width of an array that takes no bytes, because each number is its own index. */
   static final int COUNTING = -1;
 
@@ -87,6 +87,7 @@ final class Numbers {
     return width == 8 ? bytes.getLong(start + 8 * index) : get(index);
   }
 
+  @Override
   int get(int index) {
     return narrowed(bytes.getInt(endOf(index) - Integer.BYTES)) | (index & indexMask);
   }
@@ -139,6 +140,7 @@ final class Numbers {
    * Reads those at some of {@code indexes} into the same places of {@code into}. Mapped bytes have
    * a loop of their own, which the compiler can rid of the checks for the kind of buffer.
    */
+  @Override
   void gather(int[] indexes, int from, int to, int[] into) {
     if (bytes instanceof MappedByteBuffer mapped && indexMask == 0) {
       int first = endOf(0) - Integer.BYTES;

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class OpenSegment implements Patcher.Opened {
   static final String KEYWORD_ANALYZER = "folded@2";
 
-  private static final TermIndex[] NONE_BUFFERED = {};
-
   final Piece piece;
   final RowsObject rows;
 
@@ -54,8 +52,8 @@ final class OpenSegment implements Patcher.Opened {
   private final PieceRows pieceRows;
   private volatile @Nullable RowWeights weights;
 
-  /** By place, the text indexes that searches of one length have read from a write buffer. */
-  private final @Nullable TermIndex[] buffered;
+  /** Null unless a write buffer shows it at some length. */
+  private final ChangedSegment.@Nullable Changes changes;
 
   /** It is shared with the same segment under any layers. */
   private final AtomicReference<@Nullable DeadRows> lastDead;
@@ -73,7 +71,7 @@ final class OpenSegment implements Patcher.Opened {
       List<FlatObject> objects) {
     this.piece = piece;
     this.objects = objects;
-    buffered = NONE_BUFFERED;
+    changes = null;
     lastDead = new AtomicReference<>();
     this.pieceRows = new PieceRows(piece, rows);
     this.rows = rows;
@@ -96,9 +94,10 @@ final class OpenSegment implements Patcher.Opened {
     analyzers = names.toString().intern();
   }
 
-  private OpenSegment(OpenSegment stored, RowsObject patched) {
+  private OpenSegment(
+      OpenSegment stored, RowsObject patched, ChangedSegment.@Nullable Changes changes) {
     rows = patched;
-    buffered = rows.run() == null ? NONE_BUFFERED : new TermIndex[rows.spec().fields().size()];
+    this.changes = changes;
     piece = stored.piece;
     texts = stored.texts;
     analyzers = stored.analyzers;
@@ -113,11 +112,11 @@ final class OpenSegment implements Patcher.Opened {
 
   /** As {@link RowsObject#under}. */
   OpenSegment under(List<Layer> layers) {
-    return new OpenSegment(this, rows.under(layers));
+    return new OpenSegment(this, rows.under(layers), null);
   }
 
   OpenSegment under(ChangedSegment.Changes buffered) {
-    return new OpenSegment(this, rows.under(buffered));
+    return new OpenSegment(this, rows.under(buffered), buffered);
   }
 
   /** {@code earlier} is the same segment in an earlier slice, whose checks need no repeating. */
@@ -224,44 +223,64 @@ final class OpenSegment implements Patcher.Opened {
     return known;
   }
 
-  /** A text field's index, or null if the segment is older than the field. */
-  @Nullable TermIndex textOf(Field field) {
-    BufferRun run = rows.run();
-    return run == null
-        ? storedTextOf(field)
-        : termsIn(run, RowsObject.placeOf(rows.spec(), field.name()));
+  /** What a text field is searched in. It is nothing if the segment is older than the field. */
+  List<TextPart> textOf(Field field) {
+    return changes == null
+        ? partsOf(storedTextOf(field))
+        : changes.textOf(RowsObject.placeOf(rows.spec(), field.name()));
   }
 
   /** The same for a field by its place among the text fields. */
-  @Nullable TermIndex text(int number) {
-    BufferRun run = rows.run();
-    if (run == null) {
-      return texts[number];
+  List<TextPart> text(int number) {
+    if (changes == null) {
+      return partsOf(texts[number]);
     }
     int place = -1;
     for (int left = number; left >= 0; ) {
       left -= rows.spec().fields().get(++place).type() == FieldType.TEXT ? 1 : 0;
     }
-    return termsIn(run, place);
+    return changes.textOf(place);
   }
 
-  /** An index's fields are all final, so threads may race here. */
-  private TermIndex termsIn(BufferRun run, int place) {
-    TermIndex terms = buffered[place];
-    if (terms == null) {
-      terms = run.terms(place);
-      buffered[place] = terms;
+  private static List<TextPart> partsOf(@Nullable TextIndex index) {
+    return index == null ? List.of() : List.of(new TextPart(index, null));
+  }
+
+  /**
+   * Whether a patched text can be searched beside its other texts. A row that a patch has changed
+   * is searched by the definition's analyzers, and format 2 would count that row's words from the
+   * patch.
+   */
+  boolean takesTextLayers(CollectionSpec spec) {
+    for (TextIndex index : texts) {
+      if (index != null
+          && !(index.hasLengths()
+              && index
+                  .label()
+                  .settings()
+                  .equals(spec.indexes().get(index.label().field().name())))) {
+        return false;
+      }
     }
-    return terms;
+    return true;
   }
 
-  private @Nullable TextIndex storedTextOf(Field field) {
+  @Nullable TextIndex storedTextOf(Field field) {
     for (IndexObject index : indexes) {
       if (index instanceof TextIndex text && text.label().field().name().equals(field.name())) {
         return text;
       }
     }
     return null;
+  }
+
+  boolean hasGraph(String field) {
+    return indexes.stream()
+        .anyMatch(
+            each ->
+                each instanceof VectorIndex index
+                    && index.hasGraph()
+                    && index.label().field().name().equals(field));
   }
 
   VectorIndex vectors(String field) {

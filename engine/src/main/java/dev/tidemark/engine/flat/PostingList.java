@@ -5,7 +5,7 @@ package dev.tidemark.engine.flat;
  * scores to find the {@link Candidates}, and then with scores, for just those.
  */
 sealed interface PostingList
-    permits KeywordPostings, ListedPostings, MarkedPostings, StreamedPostings {
+    permits CurrentPostings, KeywordPostings, ListedPostings, MarkedPostings, StreamedPostings {
   /** About how many rows it has. */
   int size();
 

@@ -45,7 +45,7 @@ final class PrefixLists {
   }
 
   /** Reads a list's rows into a set of the segment's size, and returns those that repeat a term. */
-  PostingList read(int list, RowSet into, Numbers lengths, LengthNorms norms) {
+  PostingList read(int list, RowSet into, RowLengths lengths, LengthNorms norms) {
     lists.slice(list).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(into.words, 0, into.length);
     int at = lists.offset(list) + Long.BYTES * into.length;
     int count = bytes.getInt(at);

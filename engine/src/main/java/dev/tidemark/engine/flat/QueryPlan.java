@@ -200,9 +200,7 @@ final class QueryPlan {
     return opened;
   }
 
-  /**
-   * One for each index of a keyword's values, and none for a text that the segment is older than.
-   */
+  /** One for each part of a text, or for each index of a keyword's values. */
   private FieldPostings[] open(
       Searched searched,
       OpenSegment segment,
@@ -210,15 +208,18 @@ final class QueryPlan {
       FieldPostings.Scratch scratch) {
     LengthNorms norms = table.norms(searched.field().name());
     if (searched.field().type() == FieldType.TEXT) {
-      TermIndex index = segment.textOf(searched.field());
-      return index == null
-          ? new FieldPostings[0]
-          : new FieldPostings[] {
-            new FieldPostings(index, null, norms, context.recountOf(segment, index), scratch)
-          };
+      List<TextPart> parts = segment.textOf(searched.field());
+      var opened = new FieldPostings[parts.size()];
+      for (int at = 0; at < opened.length; at++) {
+        TermIndex index = parts.get(at).index();
+        Recount recount = context.recountOf(segment, index);
+        opened[at] =
+            new FieldPostings(index, parts.get(at).replaced(), null, norms, recount, scratch);
+      }
+      return opened;
     }
     return context.wordsOf(segment, searched.place()).stream()
-        .map(words -> new FieldPostings(words.index(), words, norms, null, scratch))
+        .map(words -> new FieldPostings(words.index(), null, words, norms, null, scratch))
         .toArray(FieldPostings[]::new);
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowJson;
 import dev.tidemark.engine.Layers;
+import dev.tidemark.engine.buffer.StateFields;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.nio.charset.StandardCharsets;
@@ -52,17 +53,17 @@ final class RowPrinter {
   byte[] print(RowsObject rows, int row) {
     RowFields buffered = rows.buffered(row);
     if (buffered != null) {
-      return RowJson.of(buffered, selected);
+      return print(buffered, rows.beneathBuffer(), row);
     }
     StoredRows stored = rows.stored();
-    Layers.Outcome patched = LayeredRow.find(rows, row);
+    Layers.Outcome patched = LayeredRow.find(rows.beneathBuffer(), row);
     if (stored == null) {
       return selected == null && patched == null
           ? rows.json(row)
           : RowJson.of(rows.fields(row), selected);
     }
     out.clear();
-    RowsObject source = patched == null ? rows.withoutLayers() : rows;
+    RowsObject source = patched == null ? rows.withoutLayers() : rows.beneathBuffer();
     for (byte field : patched == null ? stored.shape(row) : patched.fields().shape()) {
       int place = RowFields.placeOf(field);
       if (selected == null || selected.get(place)) {
@@ -74,6 +75,46 @@ final class RowPrinter {
         }
       }
     }
+    return finish();
+  }
+
+  /** A row that a write buffer has a line of. What no line has changed is printed where it lies. */
+  private byte[] print(RowFields values, RowsObject beneath, int row) {
+    StoredRows stored = beneath.stored();
+    out.clear();
+    for (byte field : values.shape()) {
+      int place = RowFields.placeOf(field);
+      if (selected == null || selected.get(place)) {
+        append(nameOf(place));
+        int before = out.length();
+        boolean printed =
+            stored != null && values instanceof StateFields state && state.isFromBase(place)
+                ? (field & RowFields.ARRAY) == 0 && appendDirectly(beneath, stored, row, place)
+                : appendDirectly(values.at(place));
+        if (!printed) {
+          out.setLength(before);
+          append(RowJson.value(values.at(place)));
+        }
+      }
+    }
+    return finish();
+  }
+
+  private boolean appendDirectly(@Nullable Object value) {
+    if (value instanceof String text) {
+      out.append((byte) '"');
+      int from = out.length();
+      append(text.getBytes(StandardCharsets.UTF_8));
+      return endString(from);
+    } else if (value instanceof Long number) {
+      append(number.longValue());
+    } else if (value instanceof Double number) {
+      append(number.doubleValue());
+    }
+    return value instanceof Number;
+  }
+
+  private byte[] finish() {
     if (out.length() == 0) {
       out.append((byte) ',');
     }

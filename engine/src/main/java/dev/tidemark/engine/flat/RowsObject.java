@@ -164,6 +164,11 @@ final class RowsObject implements RowTable {
     return layered == null || layered.buffered == null ? null : layered.buffered.fieldsOf(row);
   }
 
+  /** The same rows without a write buffer's patches. */
+  RowsObject beneathBuffer() {
+    return layered == null || layered.buffered == null ? this : layered.buffered.beneath();
+  }
+
   RowsObject withoutLayers() {
     return layered == null ? this : layered.stored;
   }
@@ -281,7 +286,7 @@ final class RowsObject implements RowTable {
     if (buffered != null) {
       return buffered;
     }
-    Layers.Outcome patched = LayeredRow.find(this, row);
+    Layers.Outcome patched = LayeredRow.find(beneathBuffer(), row);
     return patched == null ? storedFields(row) : patched.fields();
   }
 

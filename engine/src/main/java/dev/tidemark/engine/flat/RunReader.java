@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <em>pieces</em>, by the arrivals that they cover. A run that replaces others finds their pieces
  * and merges them, so a line is read only once for a field, and only if a search reads that field.
  */
-abstract sealed class RunReader<T> permits RunColumn, RunTerms.Maker, RunVectors {
+abstract sealed class RunReader<T> permits RunColumn, RunTerms, RunVectors {
   /** A piece of so many bytes takes about a tenth of a millisecond to merge. */
   private static final int LARGE_BYTES = 256 << 10;
 
@@ -105,7 +105,9 @@ abstract sealed class RunReader<T> permits RunColumn, RunTerms.Maker, RunVectors
     BufferWork.beginStep();
     BufferWork.needs(HEAP_PER_BYTE * bytes);
     Piece<T> piece = make(order, known);
-    keep(piece);
+    if (known.stream().allMatch(each -> order.contains(each.order))) {
+      keep(piece);
+    }
     return piece;
   }
 

@@ -15,10 +15,19 @@ final class SearchCache {
   private record Entry(Object value, long bytes) {}
 
   private final SequencedMap<Record, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final long roomBytes;
   private long heldBytes;
 
   /** Held while something large is built, so that only one is at a time. */
   final Object largeBuild = new Object();
+
+  SearchCache() {
+    this(ROOM_BYTES);
+  }
+
+  SearchCache(long roomBytes) {
+    this.roomBytes = roomBytes;
+  }
 
   synchronized <T> @Nullable T find(Record key, Class<T> type) {
     Entry entry = entries.get(key);
@@ -36,7 +45,7 @@ final class SearchCache {
     if (entries.putIfAbsent(key, entry) == null) {
       heldBytes += entry.bytes;
     }
-    while (heldBytes > ROOM_BYTES) {
+    while (heldBytes > roomBytes) {
       heldBytes -= entries.pollFirstEntry().getValue().bytes;
     }
   }

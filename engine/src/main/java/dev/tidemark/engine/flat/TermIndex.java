@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * The rows of each term of one field, as searches read them. A term has a number, which is its
  * rank, and a <em>place</em>, from which its rows are read.
  */
-abstract sealed class TermIndex implements Dictionary permits TextIndex, RunTerms {
+abstract sealed class TermIndex implements Dictionary permits TextIndex, BufferedIndex {
   /** The place of a term that it lacks. */
   static final int ABSENT = -1;
 
   abstract int rows();
 
   /** Each row's count of words, in an index that {@link #hasLengths}. */
-  abstract Numbers lengths();
+  abstract RowLengths lengths();
 
   /** False for format 2, whose lengths take a {@link Recount}. */
   abstract boolean hasLengths();

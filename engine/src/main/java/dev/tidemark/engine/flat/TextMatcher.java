@@ -18,7 +18,7 @@ abstract sealed class TextMatcher implements CandidateSource {
   /** The match that it is on. */
   private int row = -1;
 
-  static TextMatcher of(int count, Numbers rows, Numbers repeats, Numbers lengths) {
+  static TextMatcher of(int count, Numbers rows, Numbers repeats, RowLengths lengths) {
     return new Term(count, rows, repeats, lengths, null);
   }
 
@@ -52,6 +52,11 @@ abstract sealed class TextMatcher implements CandidateSource {
 
   static TextMatcher without(TextMatcher wanted, TextMatcher unwanted) {
     return new Without(wanted, unwanted);
+  }
+
+  /** The same matches, but for some rows. */
+  final TextMatcher except(RowSet rows) {
+    return new Except(this, rows);
   }
 
   @Override
@@ -103,14 +108,14 @@ abstract sealed class TextMatcher implements CandidateSource {
     /** Without {@link #lengths}, they are the weights themselves. */
     private final Numbers repeats;
 
-    private final @Nullable Numbers lengths;
+    private final @Nullable RowLengths lengths;
     private final @Nullable Supplier<byte[]> text;
 
     Term(
         int count,
         Numbers rows,
         Numbers repeats,
-        @Nullable Numbers lengths,
+        @Nullable RowLengths lengths,
         @Nullable Supplier<byte[]> text) {
       this.text = text;
       this.count = count;
@@ -298,6 +303,35 @@ abstract sealed class TextMatcher implements CandidateSource {
     @Override
     long cost() {
       return wanted.cost();
+    }
+  }
+
+  private static final class Except extends TextMatcher {
+    private final TextMatcher all;
+    private final long[] unwanted;
+
+    Except(TextMatcher all, RowSet unwanted) {
+      this.all = all;
+      this.unwanted = unwanted.words;
+    }
+
+    @Override
+    int advance(int target) {
+      int row = all.seek(target);
+      while (row != END && (unwanted[row >>> 6] >>> row & 1) == 1) {
+        row = all.seek(row + 1);
+      }
+      return row;
+    }
+
+    @Override
+    int weight() {
+      return all.weight();
+    }
+
+    @Override
+    long cost() {
+      return all.cost();
     }
   }
 

@@ -96,12 +96,24 @@ final class TextPlans {
   }
 
   private static @Nullable TextMatcher rowsOf(
-      Term term, @Nullable TermIndex index, OpenSegment segment, SearchContext context) {
-    return index == null
-        ? null
-        : term.startsSizes
-            ? index.rowsOfStart(term.term, context.recountOf(segment, index))
-            : index.rowsOf(term.term);
+      Term term, List<TextPart> parts, OpenSegment segment, SearchContext context) {
+    TextMatcher all = null;
+    for (int at = 0; at < parts.size(); at++) {
+      TextMatcher rows = rowsOf(term, parts.get(at).index(), segment, context);
+      RowSet replaced = parts.get(at).replaced();
+      if (rows != null) {
+        rows = replaced == null ? rows : rows.except(replaced);
+        all = all == null ? rows : TextMatcher.anyOf(List.of(all, rows));
+      }
+    }
+    return all;
+  }
+
+  private static @Nullable TextMatcher rowsOf(
+      Term term, TermIndex index, OpenSegment segment, SearchContext context) {
+    return term.startsSizes
+        ? index.rowsOfStart(term.term, context.recountOf(segment, index))
+        : index.rowsOf(term.term);
   }
 
   /** A keyword's index lists its values, each of which has rows of its own. */

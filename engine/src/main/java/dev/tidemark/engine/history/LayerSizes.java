@@ -31,6 +31,11 @@ public final class LayerSizes {
     return true;
   }
 
+  /** Whether it sets or removes one. */
+  public static boolean namesVector(Row line) {
+    return namedBy(line).stream().anyMatch(field -> field.type() == FieldType.VECTOR);
+  }
+
   /** The most that a column patch adds to a copy's layers. */
   public static long of(Row patch) {
     long bytes = ColumnPatches.rowBytes(patch.values().fields().size());
