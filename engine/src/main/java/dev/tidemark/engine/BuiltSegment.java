@@ -53,17 +53,6 @@ public record BuiltSegment(
     return with(objectAt(file, offset, rows), stored);
   }
 
-  /** Like {@link #at}, for objects that carry their bytes into the log, and have no file. */
-  public Content logged(String file, long offset) {
-    Content named = at(file, offset);
-    var carried = new ArrayList<Index>();
-    for (Index index : named.indexes()) {
-      byte[] bytes = SpillOutput.arrayOf(indexes.get(carried.size()).bytes());
-      carried.add(new Index(index.field(), index.settings(), index.object().withLogged(bytes)));
-    }
-    return with(named.rows().withLogged(SpillOutput.arrayOf(rows)), carried);
-  }
-
   /** In the order of its content's. */
   public List<ByteBuffer> buffers() {
     var objects = new ArrayList<>(List.of(rows));

@@ -32,7 +32,7 @@ public enum ErrorCode {
   BACKLOG(429),
   /** The write would take its collection past its quota. */
   OVER_QUOTA(429),
-  /** The log has no room for a seal's bytes. A worker then uploads them, so no client sees this. */
+  /** No tail can take the write. Its node then has a worker build it, so no client sees this. */
   LOG_FULL(429),
   INTERNAL(500),
   /** The query nodes have no memory for it. */

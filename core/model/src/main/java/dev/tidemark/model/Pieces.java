@@ -36,7 +36,6 @@ public final class Pieces extends AbstractList<Piece> {
     final int summaries;
     final boolean edits;
     final long charge;
-    final long loggedBytes;
 
     Node(Piece piece) {
       Content content = piece.content();
@@ -49,7 +48,6 @@ public final class Pieces extends AbstractList<Piece> {
       summaries = content.isSummary() ? 1 : 0;
       edits = content.editCount() > 0;
       charge = content.charge();
-      loggedBytes = content.loggedBytes();
     }
 
     Node(Node low, Node high) {
@@ -62,7 +60,6 @@ public final class Pieces extends AbstractList<Piece> {
       summaries = low.summaries + high.summaries;
       edits = low.edits || high.edits;
       charge = low.charge + high.charge;
-      loggedBytes = low.loggedBytes + high.loggedBytes;
     }
 
     Node low() {
@@ -219,11 +216,6 @@ public final class Pieces extends AbstractList<Piece> {
   /** The sum of their {@link Content#charge charges}. */
   public long charge() {
     return root == null ? 0 : root.charge;
-  }
-
-  /** The sum of their {@link Content#loggedBytes}. */
-  public long loggedBytes() {
-    return root == null ? 0 : root.loggedBytes;
   }
 
   @Override

@@ -4,9 +4,6 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param file a name from {@link FileName}. A file is written once, so this record is also the
  *     object's identity.
- * @param logged its bytes, if it is in the catalog's log and has no file in the store. They go
- *     wherever this record goes, until a compaction replaces the segment. Never modified.
+ * @param logged its bytes, if it has no file in the store: it is a {@link TailCut}, or of a small
+ *     segment that a release up to 0.6.0 kept in the log. They go wherever this record goes, until
+ *     a worker replaces it. Never modified.
  * @param declaredCharge the memory that an opaque collection's pipeline says it takes, or else 0
  */
 @SuppressWarnings("ArrayRecordComponent") // The bytes take no part in equality.
@@ -61,17 +59,6 @@ public record StoredObject(
   /** The same object, carrying its bytes, or none. */
   public StoredObject withLogged(byte @Nullable [] bytes) {
     return new StoredObject(file, offset, length, crc32c, bytes);
-  }
-
-  /** Where each of these objects is in a file that has their bytes one after another. */
-  public static Map<StoredObject, StoredObject> laidOut(List<StoredObject> objects, String file) {
-    var places = new HashMap<StoredObject, StoredObject>();
-    long offset = 0;
-    for (StoredObject object : objects) {
-      places.put(object, new StoredObject(file, offset, object.length, object.crc32c));
-      offset += object.length;
-    }
-    return places;
   }
 
   /** Whether its bytes are in the catalog's log, and not in the store. */

@@ -54,8 +54,6 @@ class PiecesTest {
   private static void assertSums(Pieces pieces, List<Piece> all) {
     List<Content> contents = all.stream().map(Piece::content).toList();
     assertThat(pieces.charge()).isEqualTo(contents.stream().mapToLong(Content::charge).sum());
-    assertThat(pieces.loggedBytes())
-        .isEqualTo(contents.stream().mapToLong(Content::loggedBytes).sum());
     assertThat(pieces.hasEdits()).isEqualTo(contents.stream().anyMatch(it -> it.editCount() > 0));
     assertThat(pieces.segments()).isEqualTo(all.stream().filter(it -> !it.isSummary()).count());
     assertThat(pieces.summary())

@@ -280,10 +280,6 @@ final class CatalogReplica implements ReplicatedState {
     return catalog.receipts().size();
   }
 
-  synchronized long loggedBytes() {
-    return catalog.loggedBytes();
-  }
-
   synchronized CatalogImage image() {
     return catalog.image();
   }

@@ -75,7 +75,6 @@ final class CoordinatorMetrics {
     gauge("log_index", "The index of its last log entry.", () -> log.status().logEnd().index());
     gauge("log_first_index", "The index of its oldest log entry.", log::firstIndex);
     gauge("snapshot_index", "The index of the last entry in its snapshot.", log::snapshotIndex);
-    gauge("logged_bytes", "Small seals that are not yet in the store.", catalog::loggedBytes);
     gauge("tail_bytes", "Small writes that are in no segment yet.", catalog::tailBytes);
     gauge("receipts", "The keys, fences and files that the catalog remembers.", catalog::receipts);
     gauge("queued_events", "Calls and messages that wait for the planner.", inbox::size);

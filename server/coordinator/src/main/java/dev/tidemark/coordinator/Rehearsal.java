@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.Planner;
@@ -19,6 +20,7 @@ import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Memory;
@@ -56,9 +58,11 @@ final class Rehearsal implements Planner.Io {
   private int written;
   private int saved;
 
-  /** The planner works on a copy of {@code catalog}. */
+  /** It takes {@code catalog} for its own. */
   Rehearsal(Catalog catalog, PlannerSettings settings) {
     this.catalog = catalog;
+    // An upgraded cluster takes its first small writes just after it is finalized.
+    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SUPPORTED.highest()));
     planner = new Planner(catalog, settings, this, 0);
   }
 

@@ -45,7 +45,6 @@ class EveryCutTest {
             .as("after entry %d", stored.position())
             .isEqualTo(contentOf(stored));
         assertThat(CatalogDigest.of(replayed)).isEqualTo(CatalogDigest.of(stored));
-        assertThat(replica.loggedBytes()).isEqualTo(new Catalog(stored).loggedBytes());
         assertConvertedOnce(new Catalog(stored));
       }
     }

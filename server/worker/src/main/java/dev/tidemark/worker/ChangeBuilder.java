@@ -236,18 +236,11 @@ final class ChangeBuilder implements AutoCloseable {
     if (shorter.isPresent()) {
       return flushAlone(shorter.get());
     }
-    return job.changeOf(
-        job.staysInLog(built.stream().mapToLong(BuiltSegment::length).sum())
-            ? uploader.keepInLog(job.rules(), built)
-            : uploader.uploadSeal(refresh.apply(job.rules()), built));
+    return job.changeOf(uploader.uploadSeal(refresh.apply(job.rules()), built));
   }
 
   Change.Fold convert(Job.Convert job, BuildMemory.Turn turn) throws IOException {
-    Outputs.Upload upload =
-        built ->
-            job.staysInLog(built.stream().mapToLong(BuiltSegment::length).sum())
-                ? uploader.keepInLog(job.rules(), built)
-                : uploader.uploadSeal(refresh.apply(job.rules()), built);
+    Outputs.Upload upload = built -> uploader.uploadSeal(refresh.apply(job.rules()), built);
     Rewrite rewrite = (source, scratch, outputs) -> convert(job, source, scratch, outputs);
 
     return new Change.Fold(

@@ -100,18 +100,6 @@ final class Uploader {
         .toList();
   }
 
-  /** Names segments that go into the log instead. */
-  List<Content> keepInLog(BuildRules rules, List<BuiltSegment> segments) {
-    String file = names.fresh(rules);
-    var contents = new ArrayList<Content>(segments.size());
-    long offset = 0;
-    for (BuiltSegment segment : segments) {
-      contents.add(segment.logged(file, offset));
-      offset += segment.length();
-    }
-    return contents;
-  }
-
   StoredObject uploadObject(BuildRules rules, byte[] bytes) throws IOException {
     int checksum = StoredObject.checksum(ByteBuffer.wrap(bytes));
     return new StoredObject(put(rules, Payload.of(bytes)), 0, bytes.length, checksum);
@@ -125,12 +113,7 @@ final class Uploader {
 
   /** Deletes the files of a change that can never be saved. */
   void discard(Change change) {
-    litter.add(
-        change.objects().stream()
-            .filter(object -> !object.inLog())
-            .map(StoredObject::file)
-            .distinct()
-            .toList());
+    litter.add(change.objects().stream().map(StoredObject::file).distinct().toList());
   }
 
   private List<Content> uploadTogether(

@@ -29,12 +29,12 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class JobTest extends WorkerFixture {
@@ -131,17 +131,20 @@ class JobTest extends WorkerFixture {
   }
 
   @Test
-  void aSpillPutsLoggedObjectsWhereTheCatalogWillLookForThem() throws Exception {
-    var logged = new ArrayList<>(convertLines(rows(0, 10), false).objects());
-    logged.addAll(convertLines(rows(10, 20), false).objects());
+  void aSpillPutsLoggedObjectsWhereAnOldCatalogWillLookForThem() throws Exception {
+    List<StoredObject> logged =
+        Stream.of("first", "second")
+            .map(it -> it.getBytes(UTF_8))
+            .map(
+                it ->
+                    new StoredObject(
+                        "1/0-log", 0, it.length, StoredObject.checksum(ByteBuffer.wrap(it)), it))
+            .toList();
     give(new Job.Spill(coordinator.rules, "before-3", logged));
 
     String file = Objects.requireNonNull(next(coordinator.ended).file());
-    Map<StoredObject, StoredObject> places = StoredObject.laidOut(logged, file);
-    assertThat(places).hasSizeGreaterThan(2);
-    for (StoredObject object : logged) {
-      assertThat(store.read(Objects.requireNonNull(places.get(object)))).isEqualTo(object.logged());
-    }
+    assertThat(store.read(new StoredObject(file, 5, 6, logged.getLast().crc32c())))
+        .isEqualTo("second".getBytes(UTF_8));
   }
 
   @Test
@@ -272,11 +275,11 @@ class JobTest extends WorkerFixture {
   }
 
   @Test
-  void aFollowedWriteThatIsInTheLogStaysThereOnceConverted() throws Exception {
+  void linesGoToTheStoreOnceConverted() throws Exception {
     for (boolean whole : List.of(false, true)) {
       assertThat(convertLines(rows(0, 10), whole).objects())
           .isNotEmpty()
-          .allMatch(object -> object.inLog() != whole);
+          .noneMatch(StoredObject::inLog);
     }
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
@@ -145,8 +144,7 @@ class TailOutageTest {
           .isBetween(least, drafted ? BOUND / 2 : BOUND);
 
       cluster.processes(Role.WORKER).forEach(worker -> worker.setFaults(FaultPlan.NONE));
-      Eventually.holds(
-          () -> assertThat(bytesInLog(cluster)).isLessThan(LogRoom.COLLECTION_BYTES / 2.0));
+      Eventually.holds(() -> assertThat(bytesInLog(cluster)).isLessThan(1 << 20));
       writer.writeAndFindAll();
       var all = SearchRequest.builder().build();
       assertThat(writer.client.search(SHOP, all).total()).isEqualTo(writer.rows() + padded);

@@ -215,19 +215,6 @@ final class SimEngine {
     }
   }
 
-  /** Returns the file that now has the job's objects too. */
-  String spill(Job.Spill job) {
-    String file = new Upload(job.rules()).file;
-    Map<StoredObject, StoredObject> places = StoredObject.laidOut(job.objects(), file);
-    places.forEach(
-        (logged, stored) -> {
-          contents.compute(stored, (_, _) -> contents.get(logged));
-          fieldCounts.compute(stored, (_, _) -> fieldCounts.get(logged));
-          indexed.compute(stored, (_, _) -> places.get(indexed.get(logged)));
-        });
-    return file;
-  }
-
   Change.Seal seal(BuildRules rules, List<Row> rows) {
     return new Change.Seal(new Upload(rules).batch(rows));
   }
@@ -245,12 +232,9 @@ final class SimEngine {
         carry != null
             ? carried(job, carry)
             : survivors(job.source().shards(), job.inputs(), job.whole() ? List.of() : null, false);
-    var upload = new Upload(rules);
-    // The model's objects have a length, but no bytes.
-    upload.logged = job.staysInLog(Upload.bytes(kept)) ? new byte[0] : null;
     return new Change.Fold(
         job.inputs().stream().map(Piece::id).toList(),
-        kept.isEmpty() ? List.of() : upload.batch(kept));
+        kept.isEmpty() ? List.of() : new Upload(rules).batch(kept));
   }
 
   /** It follows the built-in engine's {@code CarriedRows}. The model has no delete by filter. */
@@ -318,8 +302,6 @@ final class SimEngine {
     private final CollectionSpec spec;
     private final String file;
     private long size;
-
-    byte @Nullable [] logged;
 
     Upload(BuildRules rules) {
       this.rules = rules;
@@ -436,7 +418,7 @@ final class SimEngine {
     private StoredObject object(long length) {
       var object =
           new StoredObject(
-              file, size, Math.max(1, length), 0, logged, spec.opaque() ? length + 4096 : 0);
+              file, size, Math.max(1, length), 0, null, spec.opaque() ? length + 4096 : 0);
       size += object.length();
       return object;
     }

@@ -145,11 +145,7 @@ final class SimWorker extends Peer {
               job.rules(),
               job.inputs().stream().map(Piece::content).toList(),
               rules -> engine.flush(rules, job));
-      case Job.Spill job -> {
-        String file = engine.spill(job);
-        sim.store.restoreFile(file);
-        end(new FromPeer.JobEnded(work.term(), work.id(), null, null, false, file));
-      }
+      case Job.Spill _ -> throw new AssertionError("only an earlier release gives it");
       case Job.Verify job -> verify(work, job);
       case Job.Delete job -> delete(work, job.files());
       case Job.Sweep job -> sweep(work, job.uploadFloor());

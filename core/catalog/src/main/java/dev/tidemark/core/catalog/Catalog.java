@@ -8,13 +8,11 @@ import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.catalog.collection.Tail;
-import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.Content;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.Version;
@@ -68,7 +66,6 @@ public final class Catalog {
   private final UsageTotals usage;
   private Provenance provenance;
   private int level;
-  private long loggedBytes;
   private long tailBytes;
   private long tailCopyBytes;
   private int tails;
@@ -94,7 +91,6 @@ public final class Catalog {
     usage = new UsageTotals(image.usage());
     provenance = image.provenance();
     level = image.level();
-    loggedBytes = image.collections().stream().mapToLong(CollectionState::loggedBytes).sum();
   }
 
   public CatalogImage image() {
@@ -207,7 +203,7 @@ public final class Catalog {
         SavedRows rows = SavedRows.served(get(r.collection()));
         edit(r, edit -> edit.keep(new Checkpoint(r.name(), rows, r.expiresAt())));
       }
-      case CatalogRecord.Spilled r -> edit(r, edit -> edit.spill(r.checkpoint(), r.file()));
+      case CatalogRecord.Spilled _ -> throw new IllegalArgumentException("only an old log has it");
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
       case CatalogRecord.Dropped(String name, long keptUntil) -> drop(name, keptUntil);
       case CatalogRecord.DroppedDiscarded(String name, long id) -> discardDropped(name, id);
@@ -289,7 +285,6 @@ public final class Catalog {
       edit.copy(rows);
       edit.set(edit.draft().afterFilling());
       collections.put(name, edit.result());
-      loggedBytes += get(name).loggedBytes();
     }
   }
 
@@ -341,7 +336,6 @@ public final class Catalog {
     var edit = new CollectionEdit(state);
     edit.placedAt(++revision);
     add(edit.result());
-    loggedBytes += state.loggedBytes();
     FileReceipts.ofRestored(state).forEach(receipts::put);
     revisions.mark(SubjectNames.ofRestored(state.spec()), uploadEpoch, floor);
   }
@@ -365,7 +359,6 @@ public final class Catalog {
   /** Returns the collection's id. */
   public long remove(String name) {
     CollectionState gone = Objects.requireNonNull(collections.remove(name), name);
-    loggedBytes -= gone.loggedBytes();
     countTail(gone, -1);
     usage.forgetCollection(gone.spec().id());
     tailCopyBytes -= gone.draft() == null ? 0 : tailBytesOfOwner(name);
@@ -422,7 +415,6 @@ public final class Catalog {
     collections.put(after.spec().name(), after);
     countTail(before, -1);
     countTail(after, 1);
-    loggedBytes += after.loggedBytes() - before.loggedBytes();
   }
 
   private void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
@@ -437,29 +429,6 @@ public final class Catalog {
     collections.put(record.collection(), after);
     countTail(before, -1);
     countTail(after, 1);
-    if (record instanceof CatalogRecord.Saved saved && saved.change() instanceof Change.Seal seal) {
-      loggedBytes += seal.segments().stream().mapToLong(Content::loggedBytes).sum();
-    } else if (mayUnlog(record, before)) {
-      loggedBytes += after.loggedBytes() - before.loggedBytes();
-    }
-  }
-
-  /** Spares the records of a seal's way a pass over the collection's pieces. */
-  private static boolean mayUnlog(CatalogRecord record, CollectionState before) {
-    return switch (record) {
-      case CatalogRecord.NextChosen _, CatalogRecord.Retired _ -> false;
-      case CatalogRecord.OfTail _ -> before.draft() != null;
-      case CatalogRecord.Promoted _ ->
-          before.opening() != null
-              || before.waiting().stream()
-                  .anyMatch(change -> !(change instanceof Waiting.Seal) && before.inNext(change));
-      default -> true;
-    };
-  }
-
-  /** The sum of every collection's {@link CollectionState#loggedBytes}. */
-  public long loggedBytes() {
-    return loggedBytes;
   }
 
   /** The heap that all collections' tails take. */

@@ -8,7 +8,6 @@ import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.OpaqueCompaction;
 import dev.tidemark.core.catalog.collection.Placement;
-import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.protocol.AgedReceipt;
@@ -209,8 +208,8 @@ public sealed interface CatalogRecord {
   sealed interface OfTail extends OfCollection {}
 
   /**
-   * Saves a small write under the next number: as a {@link TailEntry}, or in a draft as a waiting
-   * seal of lines.
+   * Saves a small write under the next number: as a {@link TailEntry}. Releases up to 0.6.0 also
+   * logged it for a draft, as a waiting seal of lines.
    */
   record Appended(
       String collection,
@@ -359,9 +358,7 @@ public sealed interface CatalogRecord {
   record CheckpointedServed(String collection, String name, long expiresAt)
       implements OfCollection {}
 
-  /**
-   * A file now has the {@link SavedRows#logged} objects of a checkpoint, which reads them there.
-   */
+  /** A file now has the objects that a checkpoint had in the log. For the upgrader alone. */
   record Spilled(String collection, String checkpoint, String file) implements OfCollection {}
 
   record CheckpointDropped(String collection, String name) implements OfCollection {}

@@ -484,17 +484,6 @@ public final class CollectionEdit {
     checkpoints = Stream.concat(checkpoints.stream(), Stream.of(checkpoint)).toList();
   }
 
-  void spill(String checkpoint, String file) {
-    checkpoints =
-        checkpoints.stream()
-            .map(
-                each ->
-                    each.name().equals(checkpoint)
-                        ? new Checkpoint(checkpoint, each.rows().spilledTo(file), each.expiresAt())
-                        : each)
-            .toList();
-  }
-
   public void forget(String checkpoint) {
     checkpoints = checkpoints.stream().filter(each -> !each.name().equals(checkpoint)).toList();
   }

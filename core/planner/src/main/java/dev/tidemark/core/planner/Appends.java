@@ -5,7 +5,6 @@ import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.planner.credit.Credit;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.draft.HeldWrites;
-import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.session.Feeding;
@@ -20,19 +19,13 @@ import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * Saves small writes as lines in the log, exactly once: in a collection's tail, or in a draft as a
- * seal that a worker has yet to build.
- */
-record Appends(
-    PlannerState planner,
-    Credit credit,
-    Feeding feeding,
-    Drafts drafts,
-    Jobs jobs,
-    Allocator allocator) {
+/** Saves small writes in their collections' tails, exactly once. */
+record Appends(PlannerState planner, Credit credit, Feeding feeding, Drafts drafts, Allocator allocator) {
 
   Call.Saved append(CollectionRuntime runtime, Call.Append call) {
+    if (runtime.replicas().isDraft()) {
+      throw new TidemarkException(ErrorCode.LOG_FULL, "a draft has no tail");
+    }
     if (planner.catalog().level() < FeatureLevels.THIRD) {
       throw FeatureLevels.smallWritesPaused();
     }
@@ -52,7 +45,6 @@ record Appends(
     }
     Submissions.requireMatchedInEdition(state, call.write());
     planner.heap().admitSources(state, List.of(call.write()));
-    drafts.carryOver().checkingWrite(runtime);
     HeldWrites.requireNoStalledSwitch(runtime);
     boolean patches = false;
     long bytes = 0;
@@ -63,35 +55,15 @@ record Appends(
     var entry =
         new TailEntry(0, 0, 0, patches ? runtime.footprint().patchCharge() : 0, call.lines());
     credit.spend(runtime, call, entry);
-    if (runtime.replicas().isDraft()) {
-      saveInDraft(runtime, call, entry);
-    } else {
-      saveInTail(runtime, call, entry);
-    }
+    runtime
+        .replicas()
+        .record(CallRules.appended(runtime.state().spec(), call, entry.patchCharge()));
+    runtime.jobs().flushes().appended();
+    feeding.appended(runtime.replicas());
+    drafts.feed().appended(runtime, call.write().byFilter());
     runtime.compaction().appended(bytes);
     allocator.wrote(runtime, entry.charge());
     runtime.dropGuard().written();
     return new Call.Saved(runtime.state().counters().change(), false);
-  }
-
-  private void saveInTail(CollectionRuntime runtime, Call.Append call, TailEntry entry) {
-    record(runtime, call, entry);
-    runtime.jobs().flushes().appended();
-    feeding.appended(runtime.replicas());
-    drafts.feed().appended(runtime, call.write().byFilter());
-  }
-
-  private void saveInDraft(CollectionRuntime draft, Call.Append call, TailEntry entry) {
-    drafts.carryOver().writing(draft);
-    record(draft, call, entry);
-    drafts.carryOver().refilter(draft, call.write());
-    draft.replicas().wakeAtNextTick();
-    jobs.review(draft.jobs());
-  }
-
-  private static void record(CollectionRuntime runtime, Call.Append call, TailEntry entry) {
-    runtime
-        .replicas()
-        .record(CallRules.appended(runtime.state().spec(), call, entry.patchCharge()));
   }
 }

@@ -144,7 +144,7 @@ public final class Planner {
             drafts,
             membership,
             jobs.held(),
-            new Appends(state, Credit.of(state), feeding, drafts, jobs, allocator),
+            new Appends(state, Credit.of(state), feeding, drafts, allocator),
             tailReads,
             wakes);
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);

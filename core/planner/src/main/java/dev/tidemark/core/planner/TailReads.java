@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -75,13 +74,11 @@ final class TailReads {
       long through,
       Runnable answer,
       Consumer<TidemarkException> refuse) {
-    long saved = runtime.state().counters().change();
     BooleanSupplier isReady =
         () -> {
           TailSpan span = runtime.state().current().tail();
           return span.flushed() >= runtime.state().tail().log().lastThrough(through)
-              && !span.hasEntries()
-              && !awaitsOwnLines(runtime, saved);
+              && !span.hasEntries();
         };
     if (!isReady.getAsBoolean()) {
       runtime.jobs().flushes().wantThrough(through);
@@ -103,16 +100,6 @@ final class TailReads {
           }
         },
         refuse);
-  }
-
-  /** Whether a draft's small write up to this change is the next to be built. */
-  private static boolean awaitsOwnLines(CollectionRuntime runtime, long change) {
-    Conversions conversions = runtime.jobs().conversions();
-    return !conversions.failsForGood()
-        && conversions
-            .oldest()
-            .filter(seal -> seal.hasCut() && seal.number() <= change)
-            .isPresent();
   }
 
   private void await(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request that is noted here must not end with a 429 that the planner has not seen. Its caller
  * would go on, and the earlier attempt be saved in its name. So a write that rides in the log is
- * not noted, and the seal of any other {@linkplain Call.Submit#isOfUploadedWrite waits its turn}.
+ * not noted, and the seal of any other waits its turn.
  *
  * <p>To forget a request only costs that help, so no image has them.
  */

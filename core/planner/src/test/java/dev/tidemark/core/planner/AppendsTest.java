@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.Tail;
@@ -169,15 +168,12 @@ class AppendsTest {
   }
 
   @Test
-  void aDraftsLinesStopAtItsRoomInTheLog() {
+  void aDraftsSmallWriteIsLeftToAWorker() {
     var create = new Call.CreateDraft("shop", "shop/next", null, false, false);
     rig.call(new Call.Guarded<>(create, "draft", rig.log.token()));
     CollectionSpec draft = rig.state("shop/next").newestSpec();
-    int bytes = 120_000;
-    for (int count = 0; count < LogRoom.COLLECTION_BYTES / bytes; count++) {
-      rig.call(append(draft, row(bytes)));
-    }
-    assertThat(refusal(append(draft, row(bytes)))).isEqualTo(ErrorCode.LOG_FULL);
+    assertThat(refusal(append(draft, row(10)))).isEqualTo(ErrorCode.LOG_FULL);
+    assertThat(rig.state("shop/next").waiting()).isEmpty();
   }
 
   private void appendLargeRows() {

@@ -108,16 +108,6 @@ class CompactionPolicyTest {
   }
 
   @Test
-  void loggedSealsShareAnUploadWithFifteenOthers() {
-    start(10_000 * MB);
-    IntStream.range(0, 15)
-        .forEach(_ -> rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, 100))));
-    assertThat(worker.compactions(500)).isEmpty();
-    rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, 100)));
-    assertThat(worker.compactions(500)).hasSize(1);
-  }
-
-  @Test
   void minorCompactionsAreASecondApart() {
     start(10_000 * MB);
     seal(4, ALL, KB);

@@ -6,7 +6,6 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
-import dev.tidemark.model.FileName;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayDeque;
@@ -75,20 +74,6 @@ final class FakeWorker {
       end(work, null);
     }
     return written;
-  }
-
-  /** Ends its spills, each with a file of its own. */
-  void finishSpills() {
-    for (ToPeer.Work work : List.copyOf(running)) {
-      if (work.job() instanceof Job.Spill job) {
-        running.remove(work);
-        var file =
-            new FileName(job.rules().spec().id(), job.rules().uploadEpoch(), "s" + work.id());
-        rig.planner.receive(
-            id, new FromPeer.JobEnded(work.term(), work.id(), null, null, false, file.toString()));
-        rig.settle();
-      }
-    }
   }
 
   /** Ends these jobs as a row does that does not fit its field. */

@@ -172,7 +172,7 @@ class HeapSharesTest {
 
       CollectionState draft = rig.state(name + "/next");
       assertThat(draft.draft().overrun()).isTrue();
-      waiting += draft.loggedBytes() - draft.sinceFork().orElseThrow().loggedBytes();
+      waiting += waitingLineBytes(draft);
     }
 
     // Each takes one tail before it is known to be blocked.
@@ -201,7 +201,7 @@ class HeapSharesTest {
         flush(worker, 5_000);
       }
       CollectionState draft = rig.state(name + "/next");
-      waiting += draft.loggedBytes() - draft.sinceFork().orElseThrow().loggedBytes();
+      waiting += waitingLineBytes(draft);
     }
 
     assertThat(waiting).isBetween(2 * SMALL.tailBytes(), 4 * SMALL.tailBytes());
@@ -536,5 +536,12 @@ class HeapSharesTest {
         }
       }
     }
+  }
+
+  private static long waitingLineBytes(CollectionState draft) {
+    return draft.waiting().stream()
+        .flatMap(change -> change.added().stream())
+        .mapToLong(segment -> segment.content().loggedBytes())
+        .sum();
   }
 }

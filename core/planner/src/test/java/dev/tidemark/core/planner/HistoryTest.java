@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.Job;
-import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.State;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -171,62 +167,6 @@ class HistoryTest {
     guarded(new Call.SetCheckpoint("shop", names.get(2), false));
     guarded(new Call.SetCheckpoint("shop", names.get(3), false));
     guarded(undo);
-  }
-
-  @Test
-  void loggedRowsOfCheckpointsGoToTheStoreBeforeTheyFillTheRoom() {
-    var worker = new FakeWorker(rig);
-    checkpoint("shop", "first");
-    for (int turn = 0; turn < 200; turn++) {
-      rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, (int) MB)));
-      guarded(new Call.Rollback("shop", "first"));
-      worker.work(2 * Timing.TICK_MS, Job.Spill.class);
-      worker.finishSpills();
-    }
-
-    Checkpoint oldest = rig.state("shop").checkpoints().get(1);
-    List<StoredObject> objects = Piece.objectsOf(oldest.rows().pieces());
-    assertThat(objects).noneMatch(StoredObject::inLog);
-    assertThat(FileUse.needed(rig.state("shop"))).containsAll(objects);
-    guarded(new Call.Rollback("shop", oldest.name()));
-    assertThat(served("shop")).flatExtracting(Content::objects).isEqualTo(objects);
-  }
-
-  @Test
-  void aSpillLeavesAloneACheckpointThatWasMadeAnewMeanwhile() {
-    checkpoint("shop", "first");
-    rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, (int) MB)));
-    checkpoint("shop", "daily");
-    while (catchThrowable(() -> guarded(new Call.Rollback("shop", "first"))) == null) {
-      logAfresh();
-    }
-    var worker = new FakeWorker(rig);
-    assertThat(worker.work(1_000, Job.Spill.class))
-        .extracting(Job.Spill::checkpoint)
-        .containsExactly("daily");
-    guarded(
-        new Call.SetCheckpoint("shop", rig.state("shop").checkpoints().getLast().name(), false));
-    checkpoint("shop", "daily");
-    List<Checkpoint> before = rig.state("shop").checkpoints();
-
-    worker.finishSpills();
-
-    assertThat(rig.state("shop").checkpoints()).isEqualTo(before);
-  }
-
-  @Test
-  void spillsThatHangOnTheStoreLeaveTheQuickLaneToPublishes() {
-    for (int each = 0; each < 70; each++) {
-      String name = "small" + each;
-      rig.create(name, 1, 1);
-      rig.call(rig.submit(name, rig.loggedSeal(name, 0, (int) MB)));
-      checkpoint(name, "kept");
-      rig.rewrite(name);
-    }
-    var worker = new FakeWorker(rig);
-    worker.slots = 2;
-
-    assertThat(worker.work(2_000, Job.Spill.class)).hasSizeBetween(1, worker.slots);
   }
 
   @Test

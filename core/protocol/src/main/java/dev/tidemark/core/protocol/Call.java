@@ -376,12 +376,6 @@ public sealed interface Call<R> {
           spec.history());
     }
 
-    /** Whether it saves a write, whose objects are in the store by now. */
-    public boolean isOfUploadedWrite() {
-      return !writes.isEmpty()
-          && (external || !change.objects().stream().allMatch(StoredObject::inLog));
-    }
-
     /**
      * The same, as the result of a job. This leader chose its layout, which may be a checkpoint's.
      */

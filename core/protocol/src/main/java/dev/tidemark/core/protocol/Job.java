@@ -152,11 +152,6 @@ public sealed interface Job {
       return Optional.of(new Flush(rules, entries.subList(0, count), null));
     }
 
-    /** A draft or a rollback waits for its cut, and so need not wait for the store too. */
-    public boolean staysInLog(long length) {
-      return cut != null && length <= Convert.MAX_LOGGED_BYTES;
-    }
-
     public Change.Flush changeOf(List<Content> outputs) {
       return new Change.Flush(
           entries.getFirst().change(),
@@ -208,7 +203,6 @@ public sealed interface Job {
       @Nullable Carry carry,
       boolean keeps)
       implements Job {
-    private static final long MAX_LOGGED_BYTES = 64 << 10;
 
     public Convert(
         BuildRules rules,
@@ -231,16 +225,6 @@ public sealed interface Job {
           .map(piece -> piece.content().rows())
           .filter(rows -> rows.logged() == null)
           .toList();
-    }
-
-    /**
-     * Whether an output of this length takes its inputs' place in the log. A publish holds writers
-     * back for such a job, and they would otherwise wait for the store.
-     */
-    public boolean staysInLog(long length) {
-      long logged = inputs.stream().mapToLong(piece -> piece.content().loggedBytes()).sum();
-      boolean indexes = inputs.stream().anyMatch(Piece::isCut);
-      return !whole && length <= MAX_LOGGED_BYTES && (indexes || length <= 2 * logged);
     }
   }
 
@@ -289,10 +273,9 @@ public sealed interface Job {
 
   /**
    * Puts the bytes of a checkpoint's logged objects in one file, one after another, and names that
-   * when it {@linkplain FromPeer.JobEnded ends}.
+   * when it {@linkplain FromPeer.JobEnded ends}. Only a leader of release 0.6.0 gives it.
    */
   record Spill(BuildRules rules, String checkpoint, List<StoredObject> objects) implements Job {
-    /** While the store hangs, spills would fill the lane of publishes that need no store. */
     @Override
     public boolean quick() {
       return false;

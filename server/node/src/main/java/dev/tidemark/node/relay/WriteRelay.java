@@ -7,6 +7,7 @@ import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -89,7 +90,7 @@ public final class WriteRelay {
 
   public CompletableFuture<Long> write(
       String collection, String key, Lines rows, WriteToken token) {
-    if (rows.body().length > Call.Append.MAX_BYTES) {
+    if (rows.body().length > Call.Append.MAX_BYTES || DraftName.isDraft(collection)) {
       return seal(collection, key, rows, token);
     }
     return Outcomes.orElse(

@@ -83,7 +83,7 @@ final class LeaderCalls {
   }
 
   private static boolean waitsItsTurn(Call<?> call) {
-    return call instanceof Call.Submit submit && submit.isOfUploadedWrite();
+    return call instanceof Call.Submit submit && !submit.writes().isEmpty();
   }
 
   private static boolean isClientsChange(Call<?> call) {

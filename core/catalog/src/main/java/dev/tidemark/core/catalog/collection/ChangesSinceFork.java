@@ -43,6 +43,9 @@ public record ChangesSinceFork(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inFormat4,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long began,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CollectionSpec inherited) {
+  /** Workers keep its {@link #loggedBytes} under about this. */
+  public static final long USUAL_LOGGED_BYTES = 2 << 20;
+
   public ChangesSinceFork {
     ownSources = Objects.requireNonNullElse(ownSources, List.of());
   }

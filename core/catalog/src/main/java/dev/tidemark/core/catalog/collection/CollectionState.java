@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.Segment;
 import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -270,23 +269,6 @@ public record CollectionState(
       }
     }
     return seals;
-  }
-
-  /** The bytes of current and the waiting changes that are in the log, and not yet in the store. */
-  public long loggedBytes() {
-    long bytes = sinceFork().map(ChangesSinceFork::loggedBytes).orElse(0L);
-    bytes += current.all().loggedBytes();
-    for (Waiting change : waiting) {
-      // The shards of a copy share their segments, which the collection has counted already.
-      boolean copy =
-          change instanceof Waiting.Seal seal
-              && seal.transfer() != null
-              && seal.transfer().kind() == Transfer.Kind.COPY;
-      for (Segment segment : copy ? List.<Segment>of() : change.added()) {
-        bytes += segment.content().loggedBytes();
-      }
-    }
-    return bytes;
   }
 
   /**

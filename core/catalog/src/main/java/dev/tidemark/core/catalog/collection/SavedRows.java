@@ -2,14 +2,11 @@ package dev.tidemark.core.catalog.collection;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -118,39 +115,6 @@ public record SavedRows(
 
   public boolean hasCut() {
     return !pieces.isEmpty() && pieces.getLast().isCut();
-  }
-
-  /** The objects of its segments that are wholly in the log. */
-  public List<StoredObject> logged() {
-    return pieces.stream()
-        .filter(SavedRows::isLogged)
-        .flatMap(piece -> piece.content().objects().stream())
-        .distinct()
-        .toList();
-  }
-
-  /** An index that was swapped in is in the store, and stays with the rows it was built for. */
-  private static boolean isLogged(Piece piece) {
-    return !piece.isCut()
-        && piece.content().rows().inLog()
-        && piece.content().indexes().stream().allMatch(index -> index.object().inLog());
-  }
-
-  /** The same rows, once a file has the bytes of {@link #logged}, one after another. */
-  public SavedRows spilledTo(String file) {
-    Map<StoredObject, StoredObject> stored = StoredObject.laidOut(logged(), file);
-    var moved = new ArrayList<Piece>();
-    for (Piece piece : pieces) {
-      Segment old = piece.segment();
-      if (!isLogged(piece)) {
-        moved.add(piece);
-      } else {
-        Content content = old.content().moved(object -> stored.getOrDefault(object, object));
-        moved.add(
-            new Piece(new Segment(old.id(), old.change(), old.origin(), content), piece.shards()));
-      }
-    }
-    return new SavedRows(spec, through, List.copyOf(moved), sources);
   }
 
   public long charge() {

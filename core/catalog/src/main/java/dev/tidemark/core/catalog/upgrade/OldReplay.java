@@ -140,6 +140,11 @@ record OldReplay(Catalog catalog, int format) {
         catalog.replay(r);
         addStranded(r.name());
       }
+      case CatalogRecord.Spilled r -> {
+        // Each is kept again, so that they stay in their order.
+        List<Checkpoint> all = get(r.collection()).checkpoints();
+        edit(r.collection(), edit -> all.forEach(each -> edit.keep(OldSpill.apply(r, each))));
+      }
       case CatalogRecord.OfChangesSinceFork r -> {
         String name = r.collection();
         CollectionState draft = get(name);

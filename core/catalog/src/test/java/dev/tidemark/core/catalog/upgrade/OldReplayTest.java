@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.collection.Checkpoint;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.NumberedKey;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,6 +67,30 @@ class OldReplayTest {
 
     assertThat(edition().segments()).hasSize(1);
     assertThat(edition().transfer().withdrawable()).hasSize(withdrawable);
+  }
+
+  @Test
+  void aSpillMovedTheLoggedSegmentsOfOneCheckpointToOneFile() {
+    log(
+        new CatalogRecord.LevelRaised(FeatureLevels.SECOND),
+        new CatalogRecord.Created(SHOP),
+        saved("shop", new Change.Seal(List.of(logged(3), content(), logged(5)))),
+        new CatalogRecord.Checkpointed("shop", "first", Checkpoint.NEVER),
+        new CatalogRecord.Checkpointed("shop", "second", Checkpoint.NEVER),
+        new CatalogRecord.Spilled("shop", "first", "1/0-spill"));
+
+    List<Checkpoint> kept = catalog.collection("shop").orElseThrow().checkpoints();
+    assertThat(kept).extracting(Checkpoint::name).containsExactly("first", "second");
+    assertThat(Piece.objectsOf(kept.getFirst().rows().pieces()))
+        .noneMatch(StoredObject::inLog)
+        .extracting(StoredObject::toString)
+        .containsExactly("1/0-spill@0+3", "1/0-f1@0+100", "1/0-spill@3+5");
+    assertThat(Piece.objectsOf(kept.getLast().rows().pieces())).anyMatch(StoredObject::inLog);
+  }
+
+  private static Content logged(int bytes) {
+    var rows = new StoredObject("1/0-log" + bytes, 0, bytes, 0, new byte[bytes]);
+    return new Content(ShardSet.of(0), 1, 0, rows, List.of(), 0);
   }
 
   private void log(CatalogRecord... records) {

@@ -59,7 +59,9 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket, PatchBucket {
   abstract boolean isWasteful(Piece piece);
 
   /** Whether a segment is not yet in the form that it should have. */
-  abstract boolean isUnfinished(Piece piece);
+  boolean isUnfinished(Piece piece) {
+    return false;
+  }
 
   /** The most that a run may come to, which starts with this segment. */
   abstract long maxRunBytes(Piece first);

@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
 import dev.tidemark.core.catalog.ChangeRules;
-import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.memory.Demand;
@@ -295,7 +294,6 @@ public final class Compaction {
                 .anyMatch(it -> it.content().isOfPatches());
     return new Situation.Conditions(
         pressure,
-        LogRoom.isDue(planner.catalog(), collection.state()),
         collection.isCoveredBy(ReplicaState::isRoutable),
         maxSegmentBytes(),
         patchedBytes,

@@ -25,9 +25,6 @@ final class FreshBucket extends Bucket {
   /** Where it is tight, they are split at this fraction of their usual limit. */
   private static final int TIGHT_SHARE = 4;
 
-  /** Seals that are in the log share one upload with at least this many others. */
-  private static final int LOGGED_RUN = 16;
-
   /** Fresh vectors are scanned, so they are split at this share of their collection. */
   private static final int UNREFINED_SHARE = 16;
 
@@ -73,8 +70,7 @@ final class FreshBucket extends Bucket {
     boolean busy = takeDue() || hasJob();
     if (busy || !splitIfLarge()) {
       List<Piece> run = eagerRun(maxSpanningBytes, tight ? GROWTH : FRESH_GROWTH);
-      boolean logged = run.stream().anyMatch(piece -> piece.content().loggedBytes() > 0);
-      if (run.size() >= (tight ? 2 : logged ? LOGGED_RUN : MINOR_RUN)) {
+      if (run.size() >= (tight ? 2 : MINOR_RUN)) {
         add(run, true);
       }
     }
@@ -102,7 +98,7 @@ final class FreshBucket extends Bucket {
   Stream<Piece> scraps() {
     return free.stream()
         .filter(piece -> Segments.length(piece) > maxSpanningBytes / 2 && !canSplit(piece))
-        .filter(piece -> piece.content().editCount() == 0 && piece.content().loggedBytes() == 0)
+        .filter(piece -> piece.content().editCount() == 0)
         .filter(piece -> piece.shards().equals(piece.content().shards()))
         .filter(piece -> segments.nodeRuns.stream().anyMatch(it -> it.containsAll(piece.shards())));
   }
@@ -128,11 +124,6 @@ final class FreshBucket extends Bucket {
     boolean soonRewrittenAnyway =
         (!tight && canSplit(piece)) || Segments.length(piece) <= Segments.TINY_BYTES / TIER_RATIO;
     return (!soonRewrittenAnyway || segments.pressure.isLastResort()) && segments.isWasteful(piece);
-  }
-
-  @Override
-  boolean isUnfinished(Piece piece) {
-    return segments.isDueFromLog(piece);
   }
 
   @Override

@@ -65,11 +65,6 @@ final class PatchBucket extends Bucket {
   }
 
   @Override
-  boolean isUnfinished(Piece piece) {
-    return segments.isDueFromLog(piece);
-  }
-
-  @Override
   long maxRunBytes(Piece first) {
     return segments.maxRunBytes;
   }
@@ -86,8 +81,6 @@ final class PatchBucket extends Bucket {
     if (inputs.stream().anyMatch(this::needsCleaning)) {
       return run.cleaning(inputs.stream().mapToLong(patches::prunableBytes).sum());
     }
-    return inputs.size() > 1 || run.parts().size() > 1 || isUnfinished(inputs.getFirst())
-        ? run
-        : null;
+    return inputs.size() > 1 || run.parts().size() > 1 ? run : null;
   }
 }

@@ -98,7 +98,7 @@ public final class Segments {
     boolean compacted = origin == Segment.Origin.COMPACT;
     if (origin == Segment.Origin.GATHER
         || !piece.shards().equals(piece.content().shards())
-        || (!compacted && (length(piece) <= TINY_BYTES || piece.content().loggedBytes() > 0))) {
+        || (!compacted && length(piece) <= TINY_BYTES)) {
       return null;
     }
     ShardSet group = containing(groups, piece);
@@ -146,11 +146,6 @@ public final class Segments {
   /** Whether its rows are due to take in their {@link StoredPatches}. */
   boolean isToFold(Piece piece) {
     return toFold.contains(piece.id());
-  }
-
-  /** Whether it is only in the log, which is getting full. */
-  boolean isDueFromLog(Piece piece) {
-    return situation.conditions().logDue() && piece.content().loggedBytes() > 0;
   }
 
   boolean canSplit(List<Piece> inputs) {

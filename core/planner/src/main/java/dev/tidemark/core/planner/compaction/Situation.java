@@ -48,7 +48,6 @@ record Situation(
   /**
    * What calls for another survey when it changes, although the collection has not.
    *
-   * @param logDue whether the seals that are only in the log must now go to the store
    * @param reported whether every shard has a copy in sync, so that its waste is known
    * @param patchedBytes the most that a node holds of rows that it has built from patches
    * @param refusesPatches whether patches were lately refused for lack of room
@@ -59,7 +58,6 @@ record Situation(
    */
   record Conditions(
       Pressure pressure,
-      boolean logDue,
       boolean reported,
       long maxSegmentBytes,
       long patchedBytes,

@@ -110,9 +110,7 @@ final class StoredPatches {
   }
 
   boolean isBeingFolded(Piece piece) {
-    return awaitsRows
-        && (pruned.contains(piece) || segments.isOrdered(piece))
-        && !segments.isDueFromLog(piece);
+    return awaitsRows && (pruned.contains(piece) || segments.isOrdered(piece));
   }
 
   /** Once most rows have been written again, reading them once more is a small price. */

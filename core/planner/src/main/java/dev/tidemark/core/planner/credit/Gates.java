@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.credit;
 
-import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.memory.TailAdmission;
@@ -31,12 +30,6 @@ record Gates(PlannerState planner, WaitingAppends waiting) implements Credit {
   public void spend(CollectionRuntime runtime, Call.Append write, TailEntry entry) {
     boolean onlyDeletes = write.hasOnlyDeletes();
     PushBack.beforeAppending(runtime, onlyDeletes).ifPresent(why -> PushBack.refuse(runtime, why));
-    if (runtime.replicas().isDraft()) {
-      if (!LogRoom.has(planner.catalog(), runtime.state(), entry.heapBytes())) {
-        throw sealInstead();
-      }
-      return;
-    }
     requireRoomInLog(runtime, entry.heapBytes(), onlyDeletes);
     TailAdmission nodes = runtime.gate().tail();
     if (!onlyDeletes && (nodes.awaitsFlushes(entry) || !nodes.tryTakeShare(entry))) {

@@ -88,7 +88,7 @@ public final class CarryOver {
   }
 
   /** To be called before a write is saved. A draft's own rows go beneath all that it carries. */
-  public void writing(CollectionRuntime runtime) {
+  private void writing(CollectionRuntime runtime) {
     if (runtime.replicas().isDraft()) {
       publishing.remove(runtime);
       lift(runtime);
@@ -129,7 +129,7 @@ public final class CarryOver {
    * A write that was checked while a publish had given the draft its collection's definitions is
    * checked again without them ({@code SwitchesTest}).
    */
-  public void checkingWrite(CollectionRuntime runtime) {
+  private void checkingWrite(CollectionRuntime runtime) {
     if (hasDefinitionsOnTop(runtime)) {
       Publishing its = publishing.get(runtime);
       if (its != null && planner.now() - its.askedAt < QUIET_MS) {
@@ -212,7 +212,7 @@ public final class CarryOver {
    * The search of a delete by filter saw the carried changes that have just been lifted off, which
    * can hide a draft's own rows. Or it had none, since the draft lacks memory.
    */
-  public void refilter(CollectionRuntime runtime, Call.Write saved) {
+  private void refilter(CollectionRuntime runtime, Call.Write saved) {
     if (saved.matchedBefore(runtime.state().newestSpec())) {
       runtime.replicas().record(new CatalogRecord.Refiltered(runtime.name()));
     }

@@ -7,14 +7,12 @@ import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.model.DefinitionParts;
 import dev.tidemark.model.Piece;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +31,10 @@ final class CheckpointLedger {
   private static final long ENTRY_BYTES = 160;
 
   /** What a checkpoint is charged while it follows {@code before}. */
-  private record Line(@Nullable SavedRows before, long bytes, boolean hasLogged) {}
+  private record Line(@Nullable SavedRows before, long bytes) {}
 
   /** {@code lines} is by identity, so that only a new checkpoint or neighbour is weighed. */
-  private record Account(
-      List<Checkpoint> checkpoints, Map<SavedRows, Line> lines, long bytes, List<String> logged) {}
+  private record Account(List<Checkpoint> checkpoints, Map<SavedRows, Line> lines, long bytes) {}
 
   private final Catalog catalog;
   private final long budget;
@@ -89,24 +86,6 @@ final class CheckpointLedger {
     return bytes;
   }
 
-  /**
-   * Each collection's checkpoints that have logged bytes, once a quarter of the budget is taken.
-   * That leaves a quarter for the time that those take to reach the store, before any is refused.
-   */
-  Map<String, List<String>> toSpill() {
-    var due = new TreeMap<String, List<String>>();
-    if (total > budget / 4) {
-      forgetDropped();
-      accounts.forEach(
-          (name, account) -> {
-            if (!account.logged().isEmpty()) {
-              due.put(name, account.logged());
-            }
-          });
-    }
-    return due;
-  }
-
   /** Those that have any checkpoint. */
   List<String> collections() {
     return List.copyOf(accounts.keySet());
@@ -126,7 +105,6 @@ final class CheckpointLedger {
   private Account weigh(CollectionState state, List<Checkpoint> checkpoints) {
     Account old = accounts.get(state.spec().name());
     var lines = new IdentityHashMap<SavedRows, Line>();
-    var logged = new ArrayList<String>();
     long bytes = 0;
     SavedRows before = null;
     for (Checkpoint checkpoint : checkpoints) {
@@ -134,16 +112,13 @@ final class CheckpointLedger {
       Line line = old == null ? null : old.lines().get(rows);
       if (line == null || line.before() != before) {
         long pieces = ofPieces(rows.pieces(), before == null ? List.of() : before.pieces());
-        line = new Line(before, pieces + ofSettings(rows, before), !rows.logged().isEmpty());
+        line = new Line(before, pieces + ofSettings(rows, before));
       }
       lines.put(rows, line);
       bytes += line.bytes();
-      if (line.hasLogged()) {
-        logged.add(checkpoint.name());
-      }
       before = rows;
     }
-    return new Account(checkpoints, lines, bytes, logged);
+    return new Account(checkpoints, lines, bytes);
   }
 
   /** The heap that a dropped collection takes with its checkpoints. */

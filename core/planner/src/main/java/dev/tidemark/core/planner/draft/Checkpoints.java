@@ -69,7 +69,7 @@ public final class Checkpoints {
                 .formatted(change.number()));
       }
     }
-    long lack = lack(state, name);
+    long lack = ledger.lack(state, with(state, name));
     if (lack > 0 && lack <= state.tail().log().heapBytes()) {
       runtime.jobs().flushes().want();
       throw new TidemarkException(
@@ -86,20 +86,6 @@ public final class Checkpoints {
         .replicas()
         .record(new CatalogRecord.Checkpointed(runtime.name(), name, Checkpoint.NEVER));
     ledger.book(runtime.state());
-    spill();
-  }
-
-  /** For a new checkpoint of this name. A new planner may be asked before it has begun to spill. */
-  private long lack(CollectionState state, String name) {
-    long lack = ledger.lack(state, with(state, name));
-    if (lack > 0) {
-      spill();
-    }
-    return lack;
-  }
-
-  private void spill() {
-    ledger.toSpill().forEach((name, due) -> runtimes.get(name).jobs().spills().want(due));
   }
 
   /** A collection's checkpoints, as they would be with a new one of this name. */
@@ -141,7 +127,6 @@ public final class Checkpoints {
     keepReplaced(runtime, name, expiresAt);
     runtime.replicas().record(record);
     runtime.replicas().wake();
-    spill();
     return change;
   }
 
@@ -238,7 +223,7 @@ public final class Checkpoints {
             .filter(each -> each.expires() && !each.name().equals(target))
             .toList();
     boolean tooMany = automatic.size() >= MAX_AUTOMATIC;
-    if (tooMany || (!automatic.isEmpty() && lack(state, name) > 0)) {
+    if (tooMany || (!automatic.isEmpty() && ledger.lack(state, with(state, name)) > 0)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "%s. Wait until others expire, or delete some, as with: tidemark checkpoint %s %s --delete"
@@ -264,7 +249,6 @@ public final class Checkpoints {
   /** Takes in a collection that has come with its checkpoints. */
   public void restored(CollectionState state) {
     ledger.book(state);
-    spill();
   }
 
   /** To be called as each upload epoch begins. */
@@ -279,7 +263,6 @@ public final class Checkpoints {
         }
       }
     }
-    spill();
   }
 
   public CheckpointList list(CollectionRuntime runtime) {

@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.core.catalog.collection.SavedRows;
@@ -96,7 +95,8 @@ public final class SinceForkFeed {
     for (CollectionRuntime draft : following) {
       if (lags(draft)
           && draft.jobs().conversions().oldest().isEmpty()
-          && draft.state().loggedBytes() <= LogRoom.COLLECTION_BYTES) {
+          && draft.state().sinceFork().orElseThrow().loggedBytes()
+              <= ChangesSinceFork.USUAL_LOGGED_BYTES) {
         catchUp(draft);
       }
     }

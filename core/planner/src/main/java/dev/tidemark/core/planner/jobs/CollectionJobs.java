@@ -7,7 +7,6 @@ import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.promotion.Losses;
-import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
@@ -36,7 +35,6 @@ public final class CollectionJobs {
   private final Losses losses;
   private final BacklogMerges backlog;
   private final Conversions conversions;
-  private final Spills spills;
   private final ReadBacks readBacks;
   private final Flushes flushes;
   private final Workers workers;
@@ -46,7 +44,6 @@ public final class CollectionJobs {
   private long retryAt;
 
   public CollectionJobs(
-      PlannerState planner,
       ReplicaSet collection,
       Compaction compaction,
       Reservations reservations,
@@ -59,7 +56,6 @@ public final class CollectionJobs {
     this.losses = losses;
     this.backlog = new BacklogMerges(collection, reservations);
     this.conversions = new Conversions(collection);
-    this.spills = new Spills(planner, collection);
     this.readBacks = new ReadBacks(collection, losses);
     this.workers = workers;
   }
@@ -77,7 +73,6 @@ public final class CollectionJobs {
     // A flush that reads no segment gets through whatever is wrong with those.
     jobs.addAll(flushes.jobs(running, failure == null));
     jobs.addAll(compaction.proposed());
-    spills.job(compaction::rules, running).ifPresent(jobs::add);
     return jobs;
   }
 
@@ -140,9 +135,6 @@ public final class CollectionJobs {
       setbacks.failed(job, worker, why, running, collection.now());
     }
     running.removeIf(each -> each == job);
-    if (job instanceof Job.Spill spill && told != null && told.file() != null) {
-      spills.finish(spill, told.file());
-    }
     if (job instanceof Job.Verify verify && told != null) {
       readBacks.ended(verify, told);
     }
@@ -223,10 +215,6 @@ public final class CollectionJobs {
 
   public ReadBacks readBacks() {
     return readBacks;
-  }
-
-  public Spills spills() {
-    return spills;
   }
 
   public List<Job> running() {

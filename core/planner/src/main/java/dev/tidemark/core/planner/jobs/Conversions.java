@@ -30,10 +30,7 @@ public final class Conversions {
 
   private static final int MAX_FOLLOWING = 4;
 
-  /**
-   * Followed writes gather for this long, so that each does not cost a job and an upload. Lines
-   * that need no other rows do not wait.
-   */
+  /** Followed writes gather for this long, so that each does not cost a job and an upload. */
   private static final long GATHER_MS = 250;
 
   /** A run of followed writes ends once it has this many rows. */
@@ -103,10 +100,7 @@ public final class Conversions {
         rows += rowsOf(seals.get(at));
         run.add(seals.get(at++));
       }
-      boolean due =
-          (first.hasCut() && transfer.kind() == Transfer.Kind.FOLLOWED)
-              || collection.now() < hurriedUntil
-              || collection.waitedMs(first) >= GATHER_MS;
+      boolean due = collection.now() < hurriedUntil || collection.waitedMs(first) >= GATHER_MS;
       if (whole ? copying++ < MAX_COPYING : due && following++ < MAX_FOLLOWING) {
         List<Piece> inputs = run.stream().flatMap(seal -> seal.pieces().stream()).toList();
         boolean quick = !whole && rows < RUN_ROWS;

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.jobs;
 
-import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.Draft;
 import dev.tidemark.core.protocol.Job;
@@ -34,11 +33,12 @@ final class SinceForkFolds {
 
   /** {@code rules} are the draft's. The entries stay as the collection defines them. */
   static Optional<Job> job(ChangesSinceFork sinceFork, BuildRules rules) {
-    boolean logDue = sinceFork.loggedBytes() > LogRoom.COLLECTION_BYTES / 4;
+    boolean logDue = sinceFork.loggedBytes() > ChangesSinceFork.USUAL_LOGGED_BYTES / 4;
     boolean takesDeletes =
         sinceFork.entries().size() >= CROWDED_ENTRIES
             || (logDue
-                && loggedBytesOf(deletesIn(sinceFork.entries())) > LogRoom.COLLECTION_BYTES / 8);
+                && loggedBytesOf(deletesIn(sinceFork.entries()))
+                    > ChangesSinceFork.USUAL_LOGGED_BYTES / 8);
     var run = new ArrayList<ChangesSinceFork.Entry>();
     long bytes = 0;
     long filterBytes = 0;
@@ -86,7 +86,7 @@ final class SinceForkFolds {
             .withEdits(!sinceFork.noRevisions())
             .keepingDeletes(!sinceFork.noRevisions()),
         segmentsOf(run),
-        bytes <= LogRoom.COLLECTION_BYTES && deletes.isEmpty(),
+        bytes <= ChangesSinceFork.USUAL_LOGGED_BYTES && deletes.isEmpty(),
         deletes,
         deletes.isEmpty() ? List.of() : sinceFork.rowsThrough(after),
         after);

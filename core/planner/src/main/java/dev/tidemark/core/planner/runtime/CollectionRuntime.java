@@ -63,7 +63,6 @@ public record CollectionRuntime(
     var admission = new ReplicaAdmission(replicas, reservations, accounts, ledgers);
     var jobs =
         new CollectionJobs(
-            planner,
             replicas,
             compaction,
             reservations,
