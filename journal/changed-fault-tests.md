@@ -1089,3 +1089,14 @@ Reading found three faults, which are fixed: [CELL-29](bugs/CELL-29.md), [STORE-
 | The simulator's `LoadCheck` leaves out other collections' copies for heat | A model that did not write it read it. It is looser in that point, where it was wrong: those copies are optional claims, and give way. Seed 3099 failed alike on 0.6.0. A collection's own copies and the nodes' real budgets still count. |
 | `ArchiveFaultsTest` applies its log as a replica does, at two levels. `DefinitionTest` and `PartsOfObjectsTest` seal their long patches by 0.6.0's rule. | Their author says that every assertion is kept. Nobody else has checked them. |
 | `LongRowsTest` has [its own nodes, and waits](flaky-under-load.md#a-new-test-of-long-rows-needed-room-and-speed) | It injects no fault. Nobody else has checked it. |
+
+## With one form of write in the log
+
+Nobody but their author has checked these.
+
+| change | why |
+| --- | --- |
+| `TailBesideDraftsTest` writes the draft's own rows before it kills the worker. Afterwards it requires that another such write is refused retryably, and that the publish lacks it. | [A draft's writes need a worker](one-form-of-write.md). The collection's own writes and every assertion on the publish are as they were. |
+| `LogRoomTest`, three cases of spills in `HistoryTest`, and one of `CompactionPolicyTest` are deleted. | They tested the bounds on segments in the log, which nothing makes any more. `OldReplayTest` now replays a spill. |
+| The simulator's restores, and one case of `HeapSharesTest`, begin at the backup's or the newest feature level. | Real coordinators are raised first. These stayed at level 2, where [small writes are refused](paused-small-writes.md). |
+| `UpgradeTest` expects level 3 of the samples that have tails, and finalizes the other before it writes. | The same rule. Its checks of rows are unchanged. |

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Small writes to a draft and beside it need no worker, and a publish has each of them in its
- * place.
+ * Small writes beside a draft need no worker, and a publish has each of them in its place. The
+ * draft's own are refused without one, and leave no trace.
  */
 class TailBesideDraftsTest {
   private static LocalCluster cluster;
@@ -40,9 +40,10 @@ class TailBesideDraftsTest {
     write(shop, "{'id': 'revised', 'price': 1, '_revision': 9}");
     http.put(draft, json("{'from': '%s', 'follow': %s}".formatted(from, follow))).ok();
     Eventually.holds(() -> assertThat(http.post(draft + "/search", "{}").status()).isEqualTo(200));
-    cluster.process("w1").kill();
-
     write(draft, "{'id': 'own', 'price': 2}", "{'id': 'dear', 'price': 900}");
+    cluster.process("w1").kill();
+    Http.Reply refused = http.post(draft + "/rows", json("{'id': 'refused', 'price': 1}"));
+    assertThat(refused.json().at("/error/retryable").asBoolean()).as(refused.body()).isTrue();
     write(shop, "{'id': 'a', 'price': 3}", "{'id': 'b', 'price': 800}");
     write(shop, "{'id': 'revised', '_delete': true}");
     write(shop, "{'id': 'revised', 'price': 4}");
