@@ -2,14 +2,12 @@ package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.tidemark.core.catalog.calls.NameGuards;
 import dev.tidemark.core.catalog.collection.BackupMark;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.OpaqueCompaction;
 import dev.tidemark.core.catalog.collection.Placement;
 import dev.tidemark.core.catalog.collection.Tail;
-import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.protocol.AgedReceipt;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.SearchUsage;
@@ -36,7 +34,7 @@ public sealed interface CatalogRecord {
    */
   record VersionsSkipped() implements CatalogRecord {}
 
-  /** All numbers that are given out from now on are above {@code base}. See {@link Breaks#skip}. */
+  /** All numbers that are given out from now on are above {@code base}. See {@code Breaks.skip}. */
   record NumbersSkipped(long base) implements CatalogRecord {}
 
   /** Begins an upload epoch, and so ends the oldest one that could still be committed. */
@@ -45,7 +43,7 @@ public sealed interface CatalogRecord {
   /** The present upload epoch began at this time of day. See {@link EpochDates}. */
   record EpochDated(long timeMs) implements CatalogRecord {}
 
-  /** Says how many of the upload epochs so far were jumped over. See {@link Breaks#age}. */
+  /** Says how many of the upload epochs so far were jumped over. See {@code Breaks.age}. */
   record EpochsSkipped(long total) implements CatalogRecord {}
 
   record NodeSet(Registration registration) implements CatalogRecord {}
@@ -100,7 +98,7 @@ public sealed interface CatalogRecord {
   record KeysInherited(long id, long formerId, List<AgedReceipt> receipts)
       implements CatalogRecord {}
 
-  /** Takes over {@link NameGuards} from another cell. */
+  /** Takes over {@code NameGuards} from another cell. */
   record ReceiptsAdopted(List<AgedReceipt> receipts) implements CatalogRecord {}
 
   /** Makes a draft of the collection that its name says. The catalog gives it its id. */

@@ -1,17 +1,14 @@
 package dev.tidemark.core.catalog;
 
-import dev.tidemark.core.catalog.calls.CallRules;
-import dev.tidemark.core.catalog.calls.Fences;
-import dev.tidemark.core.catalog.calls.RecreatedCollections;
 import dev.tidemark.core.protocol.AgedReceipt;
 
 /**
  * What the catalog remembers of a call that took effect.
  *
  * @param key see {@link Receipts#key}
- * @param digest a write's {@link RecreatedCollections#stamp}, or any other call's {@link
+ * @param digest a write's {@code RecreatedCollections.stamp}, or any other call's {@link
  *     Receipts#family}. Only its {@link #DIGEST_MASK} is kept.
- * @param change the change that the call saved, or what {@link CallRules} or {@link Fences} keep in
+ * @param change the change that the call saved, or what {@code CallRules} or {@code Fences} keep in
  *     its place
  */
 public record Receipt(long key, long digest, long change) {

@@ -1,7 +1,6 @@
 package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -20,7 +20,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** Saves small writes in their collections' tails, exactly once. */
-record Appends(PlannerState planner, Credit credit, Feeding feeding, Drafts drafts, Allocator allocator) {
+record Appends(
+    PlannerState planner, Credit credit, Feeding feeding, Drafts drafts, Allocator allocator) {
 
   Call.Saved append(CollectionRuntime runtime, Call.Append call) {
     if (runtime.replicas().isDraft()) {
