@@ -108,6 +108,14 @@ public interface Engine {
     return false;
   }
 
+  /**
+   * Whether its slices give a {@link Slice#newBuffer}. If not, a node builds small segments of the
+   * small writes that wait for a flush.
+   */
+  default boolean hasWriteBuffer() {
+    return false;
+  }
+
   /** Reads a rows object in place. */
   RowTable readRows(CollectionSpec spec, ByteBuffer object);
 

@@ -107,6 +107,11 @@ public final class FlatEngine implements Engine {
   }
 
   @Override
+  public boolean hasWriteBuffer() {
+    return true;
+  }
+
+  @Override
   public RowTable readRows(CollectionSpec spec, ByteBuffer object) {
     return new RowsObject(spec, object);
   }

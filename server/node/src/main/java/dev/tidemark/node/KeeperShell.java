@@ -1,16 +1,21 @@
 package dev.tidemark.node;
 
 import dev.tidemark.core.entry.QueryRouter;
+import dev.tidemark.core.keeper.Append;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.keeper.SliceAt;
+import dev.tidemark.core.keeper.TailsToPark;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.OpenObject;
+import dev.tidemark.engine.WriteBuffer;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NodeInfo;
@@ -57,7 +62,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   private static final long NAMING_MS = 10_000;
 
-  /** A fault hook: the share of lengths that are built only when they must be, as under load. */
+  /** A fault hook: the share of appends that go to another thread, however short they are. */
   private static final String BUSY = "busy";
 
   private final Wire wire;
@@ -234,16 +239,19 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   }
 
   @Override
+  public void parkTails(TailsToPark<View> job) {
+    parked.parkTails(job, built -> post(() -> keeper.tailsParked(job, built)));
+  }
+
+  @Override
   public void unpark(ParkedSlice slice) {
     parked.unpark(slice);
   }
 
   @Override
   public void open(PinnedSnapshot<View> slice) {
-    log(Kind.OPEN, slice);
-    if (!slice.isExtension()) {
-      traces.opening(slice.spec().name(), slice.id());
-    }
+    events.log(Kind.OPEN, slice);
+    traces.opening(slice.spec().name(), slice.id());
     var patchBytes = new AtomicLong();
     var _ =
         CompletableFuture.completedFuture(slice.spec())
@@ -254,7 +262,6 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
                         .open(
                             slice,
                             keeper.predecessor(slice),
-                            keeper.lender(slice),
                             loader::get,
                             (piece, objects) -> keepPatched(slice, piece, objects, patchBytes)))
             .whenComplete(
@@ -262,11 +269,29 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
                     post(() -> openEnded(slice, opened, failure, patchBytes.get())));
   }
 
-  /** An extension keeps its base open, and reads no other stored object. */
-  private void log(Kind kind, PinnedSnapshot<View> slice) {
-    if (!slice.isExtension()) {
-      events.log(kind, slice);
+  @Override
+  public void append(Append<View> append) {
+    var _ =
+        CompletableFuture.completedFuture(append.slice().spec())
+            .thenCompose(spec -> engines.of(spec).append(append, !wire.faults().strikes(BUSY)))
+            .whenComplete((buffer, failure) -> post(() -> appendEnded(append, buffer, failure)));
+  }
+
+  private void appendEnded(Append<View> append, View buffer, @Nullable Throwable failure) {
+    if (failure == null) {
+      keeper.appended(append, buffer);
+    } else {
+      PinnedSnapshot<View> slice = append.slice();
+      LOG.error("Cannot apply small writes to {} of {}", slice.id(), slice.spec().name(), failure);
+      keeper.appendFailed(append, "cannot apply its small writes: " + Failures.unwrap(failure));
     }
+  }
+
+  @Override
+  public SliceRows count(SliceAt<View> at) {
+    WriteBuffer buffer = ((View.Buffered) at.opened()).buffer();
+    return new SliceRows(
+        at.slice().id(), buffer.liveRowsAt(at.length()), buffer.ignoredAt(at.length()));
   }
 
   /** Charges a segment that an open has built, before it is kept. Any thread may call it. */
@@ -299,7 +324,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       keeper.opened(slice, opened);
       nameEngine(slice);
     } else {
-      log(Kind.CLOSE, slice);
+      events.log(Kind.CLOSE, slice);
       Throwable cause = Failures.unwrap(failure);
       boolean full = cause instanceof TidemarkException why && why.code() == ErrorCode.NO_ROOM;
       String detail = String.valueOf(cause.getMessage());
@@ -328,18 +353,13 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   @Override
   public void close(PinnedSnapshot<View> slice) {
-    log(Kind.CLOSE, slice);
+    events.log(Kind.CLOSE, slice);
     engines.of(slice.spec()).close(slice.opened());
   }
 
   @Override
   public void restore(StoredObject object) {
     loader.restore(object);
-  }
-
-  @Override
-  public boolean isBusy() {
-    return wire.faults().strikes(BUSY);
   }
 
   @Override

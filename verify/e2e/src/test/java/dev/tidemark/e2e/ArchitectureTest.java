@@ -104,14 +104,14 @@ class ArchitectureTest {
         .check(ALL);
   }
 
+  /** A length is only a number, so nothing else builds a segment for one. */
   @Test
-  void onlyATailsBufferBuildsItsLengths() {
-    String inside = ".*\\.keeper\\.(Extensions|BuiltClaims)(\\$.*)?";
+  void onlyPinsAndEnginesWithoutABufferBuildALength() {
     noClasses()
         .that()
-        .haveNameNotMatching(inside)
+        .haveNameNotMatching(".*\\.(ParkedSlices|SegmentedBuffer)")
         .should()
-        .callMethodWhere(targetOwner(nameMatching(inside)))
+        .callMethodWhere(targetOwner(nameMatching(".*\\.BuiltTail")))
         .check(ALL);
   }
 

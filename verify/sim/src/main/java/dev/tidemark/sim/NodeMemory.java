@@ -65,6 +65,11 @@ final class NodeMemory {
     }
   }
 
+  /** An object was built straight into a file, for pinned cursors. */
+  void filed(StoredObject object) {
+    kept.add(object);
+  }
+
   void deleted(StoredObject object) {
     if (!kept.remove(object)) {
       throw breach(Kind.PROTOCOL, "deletes " + object.id() + ", which it has not kept");
@@ -128,7 +133,7 @@ final class NodeMemory {
     objects.forEach(object -> users.computeIfPresent(object, (_, n) -> n == 1 ? null : n - 1));
   }
 
-  /** A search starts reading a slice, or with a {@code change} of -1 ends. */
+  /** A search or an append starts reading a slice, or with a {@code change} of -1 ends. */
   void reading(PinnedSnapshot<?> slice, int change) {
     if (readers.computeIfPresent(slice, (_, n) -> n + change) == null) {
       throw breach(Kind.FREED_IN_USE, "searches " + slice.id() + ", which is closed");

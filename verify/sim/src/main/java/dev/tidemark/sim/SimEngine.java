@@ -41,6 +41,7 @@ final class SimEngine {
    *
    * @param digests for each shard, the sum over its live rows
    * @param newestSeal the latest seal that any of its rows came with
+   * @param buffer the entries that have been appended on top of it, if it stands for a buffer
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record View(
@@ -49,9 +50,18 @@ final class SimEngine {
       List<Piece> pieces,
       List<Piece> tail,
       long newestSeal,
-      long history) {
+      long history,
+      @Nullable SimBuffer buffer) {
     View in(long other) {
-      return new View(digests, waste, pieces, tail, newestSeal, other);
+      return new View(digests, waste, pieces, tail, newestSeal, other, buffer);
+    }
+
+    View with(SimBuffer above) {
+      return new View(digests, waste, pieces, tail, newestSeal, history, above);
+    }
+
+    View at(long length) {
+      return buffer == null ? this : buffer.at(length);
     }
 
     long digest(ShardSet shards) {
@@ -173,7 +183,7 @@ final class SimEngine {
     hidden.forEach(
         (piece, rows) ->
             waste.add(new ReplicaReport.Waste(piece.id(), rows, piece.content().lengthOf(rows))));
-    return new View(digests, waste, pieces, tail, newestSeal, 0);
+    return new View(digests, waste, pieces, tail, newestSeal, 0, null);
   }
 
   Collection<IdWrites> byId(int shards, List<Piece> pieces) {

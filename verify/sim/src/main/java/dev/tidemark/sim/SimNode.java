@@ -3,18 +3,23 @@ package dev.tidemark.sim;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.entry.WaitingSearches;
+import dev.tidemark.core.keeper.Append;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.keeper.SliceAt;
+import dev.tidemark.core.keeper.TailsToPark;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Lease;
+import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -46,12 +51,12 @@ final class SimNode extends Peer {
   /** Objects whose loads hang until they are cancelled. */
   Predicate<StoredObject> hangsOn = _ -> false;
 
-  /** The shares of frees and of opens that fail. */
+  /** The shares of frees, and of opens and appends, that fail. */
   double failingFrees;
 
   double failingOpens;
 
-  /** The share of lengths that it has no spare time for. */
+  /** The share of appends that wait for another thread. */
   double busy;
 
   /** The objects in its cache, which outlives the process. */
@@ -236,6 +241,23 @@ final class SimNode extends Peer {
     }
 
     @Override
+    public void parkTails(TailsToPark<View> job) {
+      memory.reading(job.base(), 1);
+      after(
+          sim.dice.between(0, 20),
+          () -> {
+            var built = new ArrayList<TailsToPark.Built>();
+            for (ParkedSlice slice : job.slices()) {
+              View view = bufferOn(job.base()).built(job.entriesOf(slice));
+              view.tail().getLast().content().objects().forEach(memory::filed);
+              built.add(new TailsToPark.Built(slice, view.tail(), park(slice, view)));
+            }
+            memory.reading(job.base(), -1);
+            keeper.tailsParked(job, built);
+          });
+    }
+
+    @Override
     public void unpark(ParkedSlice slice) {
       memory.unparked(slice);
     }
@@ -254,7 +276,7 @@ final class SimNode extends Peer {
 
     @Override
     public void open(PinnedSnapshot<View> slice) {
-      List<TailEntry> entries = TailEntry.cutTo(slice.id().shards(), slice.entries());
+      List<TailEntry> entries = slice.entries();
       long partBytes = TailSizes.partBytes(info.budgetBytes());
       // It joins all into one part for as long as they make a small one.
       boolean joins = !slice.isCramped() && WriteLog.of(entries).heapBytes() <= partBytes;
@@ -273,18 +295,45 @@ final class SimNode extends Peer {
       }
     }
 
+    private SimBuffer bufferOn(PinnedSnapshot<View> slice) {
+      return new SimBuffer(sim.engine, slice.spec(), slice.id().shards(), slice.opened());
+    }
+
+    @Override
+    public void append(Append<View> append) {
+      PinnedSnapshot<View> slice = append.slice();
+      View view =
+          Objects.requireNonNullElseGet(
+              append.buffer(), () -> slice.opened().with(bufferOn(slice)));
+      memory.reading(slice, 1);
+      boolean aside = append.buffer() == null || (busy > 0 && sim.dice.chance(busy));
+      after(
+          aside ? sim.dice.between(0, 3) : 0,
+          () -> {
+            memory.reading(slice, -1);
+            append.entries().forEach(Objects.requireNonNull(view.buffer())::append);
+            if (sim.dice.chance(failingOpens)) {
+              keeper.appendFailed(append, "simulated");
+            } else {
+              keeper.appended(append, view);
+            }
+          });
+    }
+
+    /** The model counts no rows. */
+    @Override
+    public SliceRows count(SliceAt<View> buffered) {
+      return new SliceRows(buffered.slice().id(), List.of(), IgnoredLines.NONE);
+    }
+
     private List<Piece> reusable(PinnedSnapshot<View> slice, List<TailEntry> entries) {
       var left = new HashSet<>(entries.stream().map(TailEntry::change).toList());
       var kept = new ArrayList<Piece>();
-      for (View earlier :
-          Stream.of(keeper.predecessor(slice), keeper.lender(slice))
-              .filter(Objects::nonNull)
-              .toList()) {
-        for (Piece part : earlier.tail()) {
-          if (left.containsAll(sim.engine.changesOf(part))) {
-            left.removeAll(sim.engine.changesOf(part));
-            kept.add(part);
-          }
+      View earlier = keeper.predecessor(slice);
+      for (Piece part : earlier == null ? List.<Piece>of() : earlier.tail()) {
+        if (left.containsAll(sim.engine.changesOf(part))) {
+          left.removeAll(sim.engine.changesOf(part));
+          kept.add(part);
         }
       }
       return kept;
@@ -328,7 +377,6 @@ final class SimNode extends Peer {
     private void open(PinnedSnapshot<View> slice, List<Piece> built) {
       memory.opening(slice, Piece.objectsOf(built));
       requireSameHistory(slice, keeper.predecessor(slice));
-      requireSameHistory(slice, keeper.lender(slice));
       View view =
           sim.engine.open(slice.spec().shards(), slice.pieces(), built).in(slice.spec().history());
       long micros = slowness * sim.costs.openMicros(view, keeper.predecessor(slice));
@@ -343,9 +391,7 @@ final class SimNode extends Peer {
               memory.closed(slice);
               keeper.openFailed(slice, null, "simulated");
             } else {
-              if (!slice.isExtension()) {
-                sim.barrier.opened(name, slice);
-              }
+              sim.barrier.opened(name, slice);
               keeper.opened(slice, new Opened<>(view, view.waste(), List.of(), built));
             }
           });
@@ -354,9 +400,7 @@ final class SimNode extends Peer {
     @Override
     public void close(PinnedSnapshot<View> slice) {
       memory.closed(slice);
-      if (!slice.isExtension()) {
-        sim.barrier.closed(name, slice);
-      }
+      sim.barrier.closed(name, slice);
     }
 
     @Override
@@ -364,11 +408,6 @@ final class SimNode extends Peer {
       if (memory.loaded().contains(object)) {
         after(sim.store.firstByteMs(), () -> sim.store.restore(object));
       }
-    }
-
-    @Override
-    public boolean isBusy() {
-      return busy > 0 && sim.dice.chance(busy);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.entry.ShardRequest;
 import dev.tidemark.core.entry.WaitingSearches;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.keeper.SliceAt;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
@@ -106,7 +107,7 @@ final class SimSearch implements Caller<SimSearch.Found> {
     entry.after(sendMs, () -> sim.network.send(entry, to, arrival));
   }
 
-  /** A length of the tail may have to be built first. */
+  /** A follower may be a moment short of a length of the tail. */
   private void serveOnceOpen(SimNode node, ShardRequest<Found> ask, Consumer<Runnable> back) {
     Runnable serve = () -> serve(node, ask, back);
     if (ask.length() == 0
@@ -143,15 +144,14 @@ final class SimSearch implements Caller<SimSearch.Found> {
     }
   }
 
-  private void read(
-      SimNode node, PinnedSnapshot<View> slice, SliceId views, Consumer<Part<Found>> then) {
+  private void read(SimNode node, SliceAt<View> held, SliceId views, Consumer<Part<Found>> then) {
+    PinnedSnapshot<View> slice = held.slice();
     node.memory().reading(slice, 1);
     node.after(
         readMs,
         () -> {
-          var found =
-              new Found(
-                  slice.opened().digest(views.shards()), slice.pieces(), slice.opened().tail());
+          View view = held.opened().at(held.length());
+          var found = new Found(view.digest(views.shards()), slice.pieces(), view.tail());
           Part<Found> part = slice.part(node.name, views.shards(), found);
           slice.spent(micros);
           node.memory().reading(slice, -1);

@@ -26,7 +26,7 @@ class DefinitionTest extends Script {
 
   private Definition servedBy(SimNode node, Version version) {
     var views = SliceId.of(version, sim.state(SHOP).spec().allShards());
-    var slice = node.keeper().acquire(SHOP, List.of(views), 0).getFirst();
+    var slice = node.keeper().acquire(SHOP, List.of(views), 0).getFirst().slice();
     slice.release();
     return slice.spec().definition();
   }

@@ -65,23 +65,14 @@ class MutantsTest {
 
   @Test
   void answeringFromAShorterTail() throws Exception {
-    var mutant =
-        new Mutant(
-            folder,
-            "keeper/Extensions.java",
-            "each.length <= length && length <= each.reach",
-            "each.length <= length");
+    var mutant = new Mutant(folder, "keeper/TailBuffer.java", " || length > now.readable", "");
     assertFails(mutant.run(Trials.TailSeeds.class), "WRONG_ANSWER");
   }
 
   @Test
   void answeringFromALongerTail() throws Exception {
     var mutant =
-        new Mutant(
-            folder,
-            "keeper/Extensions.java",
-            "each.length <= length && length <= each.reach",
-            "length <= each.reach");
+        new Mutant(folder, "keeper/TailBuffer.java", "Math.min(length, now.last)", "now.last");
     assertFails(mutant.run(Trials.TailSeeds.class), "WRONG_ANSWER");
   }
 

@@ -4,63 +4,36 @@ import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TailEntry;
-import dev.tidemark.model.WriteLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tail entries that a node has of one collection, charged to its budget. They are in one run,
  * unless the node's shards have just changed: slices then read the old run until the new has caught
  * up. An old base that is still pinned has a run of its own too.
+ *
+ * <p>An entry takes its whole {@link TailEntry#charge} while any base may have it in a buffer, and
+ * otherwise only its lines. It is charged once, though the next base buffers it beside current: a
+ * flush that needed room for that would wait for the room which only it can free.
  */
 final class HeldEntries {
-  /** All that some shards have above {@code after}, up to {@code received}. */
-  private static final class Run {
-    final ShardSet shards;
-    WriteLog entries = WriteLog.empty();
-    long after;
-    long received;
-
-    /** How far it has found room, and so may be read. */
-    long held;
-
-    long charged;
-
-    Run(ShardSet shards, long after) {
-      this.shards = shards;
-      this.after = after;
-      received = after;
-      held = after;
-    }
-
-    /** Ends at {@code end}, and returns a run of what it had above {@code restAfter}. */
-    Run split(long end, long restAfter) {
-      var rest = new Run(shards, restAfter);
-      rest.entries = entries.trim(restAfter);
-      rest.received = received;
-      rest.held = Math.max(held, restAfter);
-      entries = entries.freeze(end);
-      received = end;
-      held = Math.min(held, end);
-      rest.charged = Math.max(0, charged - entries.heapBytes());
-      charged -= rest.charged;
-      return rest;
-    }
-
-    boolean serves(PinnedSnapshot<?> base) {
-      return shards.containsAll(base.id().shards()) && after <= base.version.tail().flushed();
-    }
-  }
-
   private final ResidentLedger ledger;
 
   /** The last is the one that grows. */
-  private final List<Run> runs = new ArrayList<>(0);
+  private final List<EntryRun> runs = new ArrayList<>(0);
 
-  /** What the entries take that every base but the superseded ones has in its segments. */
+  private long charged;
+
+  /** The entries above this change have room in a buffer. */
+  private long bufferedAfter;
+
+  /** The part of {@link #charged} for entries that only superseded bases have yet to flush. */
   private long pinned;
+
+  private boolean awaitsRoom;
 
   HeldEntries(ResidentLedger ledger) {
     this.ledger = ledger;
@@ -70,28 +43,19 @@ final class HeldEntries {
     if (runs.isEmpty()
         || !runs.getLast().shards.equals(shards)
         || runs.getLast().received != news.after()) {
-      runs.add(new Run(shards, news.after()));
+      runs.add(new EntryRun(shards, news.after()));
     }
-    Run run = runs.getLast();
-    run.entries = run.entries.appendAll(news.entries());
-    run.received = news.through();
+    runs.getLast().add(news.entries(), news.through());
   }
 
   void discardAfter(long length) {
-    runs.forEach(
-        run -> {
-          if (run.received > length) {
-            run.entries = run.entries.freeze(length);
-            run.received = Math.max(run.after, length);
-            run.held = Math.min(run.held, run.received);
-          }
-        });
+    runs.forEach(run -> run.discardAfter(length));
   }
 
-  /** Lets go of all that none of these slices can be asked for. */
+  /** Lets go of all that none of these slices can be asked for, and charges the rest. */
   void keepFor(Collection<? extends PinnedSnapshot<?>> bases) {
     for (int at = runs.size() - 1; at >= 0; at--) {
-      Run run = runs.get(at);
+      EntryRun run = runs.get(at);
       boolean last = at == runs.size() - 1;
       long needed = Long.MAX_VALUE;
       for (PinnedSnapshot<?> base : bases) {
@@ -100,30 +64,57 @@ final class HeldEntries {
         }
       }
       if (!last && needed >= run.received) {
-        ledger.releaseLines(runs.remove(at).charged);
-      } else if (needed > run.after && !bases.isEmpty()) {
-        run.after = Math.min(needed, run.received);
-        run.held = Math.max(run.held, run.after);
-        run.entries = run.entries.trim(run.after);
+        runs.remove(at);
+      } else if (!bases.isEmpty()) {
+        run.trimThrough(needed);
       }
     }
     if (bases.size() > 1 && !runs.isEmpty()) {
       dropBetween(bases);
     }
     long flushed = Long.MAX_VALUE;
+    long buffered = Long.MAX_VALUE;
     for (PinnedSnapshot<?> base : bases) {
-      if (base.purpose != Purpose.SUPERSEDED) {
+      boolean superseded = base.purpose == Purpose.SUPERSEDED;
+      if (!superseded) {
         flushed = Math.min(flushed, base.version.tail().flushed());
       }
+      if (!superseded || base.buffer().isInUse()) {
+        buffered = Math.min(buffered, base.version.tail().through());
+      }
     }
+    charge(buffered);
     long bytes = 0;
-    for (Run run : bases.isEmpty() ? List.<Run>of() : runs) {
-      bytes +=
-          run.received <= flushed
-              ? run.entries.heapBytes()
-              : heapBytes(run.entries.read(0, flushed));
+    for (EntryRun run : bases.isEmpty() ? List.<EntryRun>of() : runs) {
+      bytes += run.chargeThrough(Math.min(flushed, run.held), bufferedAfter);
     }
     setPinned(bytes);
+  }
+
+  /** Takes the room for all that has come. If there is none, it only gives back what is spare. */
+  private void charge(long wantedAfter) {
+    awaitsRoom = !tryResize(run -> run.chargeThrough(run.received, wantedAfter));
+    if (awaitsRoom) {
+      bufferedAfter = Math.max(bufferedAfter, wantedAfter);
+      tryResize(run -> run.chargeThrough(run.held, bufferedAfter));
+    } else {
+      bufferedAfter = wantedAfter;
+      runs.forEach(run -> run.held = run.received);
+    }
+  }
+
+  private boolean tryResize(ToLongFunction<EntryRun> charge) {
+    long more = -charged;
+    for (EntryRun run : runs) {
+      more += charge.applyAsLong(run);
+    }
+    if (more < 0) {
+      ledger.releaseLines(-more);
+    } else if (more > 0 && !ledger.tryHoldLines(more)) {
+      return false;
+    }
+    charged += more;
+    return true;
   }
 
   private void setPinned(long bytes) {
@@ -138,7 +129,7 @@ final class HeldEntries {
    */
   private void dropBetween(Collection<? extends PinnedSnapshot<?>> bases) {
     while (true) {
-      Run run = runs.getLast();
+      EntryRun run = runs.getLast();
       long read = readThrough(run.after, bases);
       long next = Long.MAX_VALUE;
       for (PinnedSnapshot<?> base : bases) {
@@ -162,33 +153,24 @@ final class HeldEntries {
   }
 
   void clear() {
-    runs.forEach(run -> ledger.releaseLines(run.charged));
     runs.clear();
+    charge(bufferedAfter);
     setPinned(0);
-  }
-
-  /** Brings the charges up to date, as far as there is room. */
-  void charge() {
-    for (Run run : runs) {
-      long more = run.entries.heapBytes() - run.charged;
-      if (more < 0) {
-        ledger.releaseLines(-more);
-      }
-      if (more <= 0 || ledger.tryHoldLines(more)) {
-        run.charged += more;
-        run.held = run.received;
-      }
-    }
   }
 
   /** Whether some found no room when they were last charged. */
   boolean awaitRoom() {
-    return runs.stream().anyMatch(run -> run.held < run.received);
+    return awaitsRoom;
+  }
+
+  /** Whether the entries that it holds for a slice are charged for a buffer too. */
+  boolean hasRoomToBuffer(PinnedSnapshot<?> base) {
+    return bufferedAfter <= base.version.tail().through();
   }
 
   /** The longest tail that it has for a slice. */
   long heldFor(PinnedSnapshot<?> base) {
-    Run run = runFor(base);
+    EntryRun run = runFor(base);
     return Math.max(base.version.tail().flushed(), run == null ? 0 : run.held);
   }
 
@@ -196,31 +178,23 @@ final class HeldEntries {
    * Entries that it {@link #heldFor holds for} a slice. They may have lines of other shards too.
    */
   List<TailEntry> between(PinnedSnapshot<?> base, long after, long through) {
-    Run run = runFor(base);
-    return run == null ? List.of() : run.entries.read(after, through);
+    EntryRun run = runFor(base);
+    return run == null ? List.of() : run.between(after, through);
   }
 
-  /** What such entries take. They are nearly all of a run, so it adds up the others. */
-  long heapBytes(PinnedSnapshot<?> base, long after, long through) {
-    Run run = runFor(base);
+  /** What such entries take up to a length, with their buffer. */
+  long chargeOf(PinnedSnapshot<?> base, long length) {
+    EntryRun run = runFor(base);
+    long start = base.version.tail().through();
     return run == null
         ? 0
-        : run.entries.heapBytes()
-            - heapBytes(run.entries.read(0, after))
-            - heapBytes(run.entries.readAfter(through));
+        : run.chargeThrough(length, start)
+            - run.chargeThrough(base.version.tail().flushed(), start);
   }
 
-  private static long heapBytes(List<TailEntry> entries) {
-    long bytes = 0;
-    for (TailEntry entry : entries) {
-      bytes += entry.heapBytes();
-    }
-    return bytes;
-  }
-
-  private @Nullable Run runFor(PinnedSnapshot<?> base) {
-    Run best = null;
-    for (Run run : runs) {
+  private @Nullable EntryRun runFor(PinnedSnapshot<?> base) {
+    EntryRun best = null;
+    for (EntryRun run : runs) {
       best = run.serves(base) && (best == null || run.held >= best.held) ? run : best;
     }
     return best;
@@ -237,7 +211,7 @@ final class HeldEntries {
       ShardSet shards,
       long readable,
       List<TailProgress.Built> built) {
-    Run run = runs.isEmpty() || !runs.getLast().shards.equals(shards) ? null : runs.getLast();
+    EntryRun run = runs.isEmpty() || !runs.getLast().shards.equals(shards) ? null : runs.getLast();
     return new TailProgress(
         collection, feed, run == null ? 0 : run.after, run == null ? 0 : run.held, readable, built);
   }

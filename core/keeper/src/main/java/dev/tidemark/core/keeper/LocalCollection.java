@@ -57,7 +57,7 @@ final class LocalCollection<S> {
     this.name = name;
     this.keeper = keeper;
     this.ledger = ledger;
-    this.snapshots = new Snapshots<>(this, keeper.io, ledger, keeper.parking, account);
+    this.snapshots = new Snapshots<>(this, keeper.io, ledger, account);
     this.tail = new LocalTail<>(this, keeper, ledger, snapshots);
     this.gate = entry.addGate(name, () -> keeper.io.post(this::unpinned));
   }
@@ -227,11 +227,11 @@ final class LocalCollection<S> {
   }
 
   /** The same with a length of the tail. Any thread may call it. */
-  @Nullable PinnedSnapshot<S> find(SliceId views, long length) {
+  @Nullable SliceAt<S> find(SliceId views, long length) {
     for (PinnedSnapshot<S> base : snapshots.ready()) {
-      PinnedSnapshot<S> slice = base.serves(views) ? base.buffer().at(length) : null;
-      if (slice != null && slice.references.held()) {
-        return slice;
+      SliceAt<S> found = base.serves(views) ? base.buffer().at(length) : null;
+      if (found != null && base.references.held()) {
+        return found;
       }
     }
     return null;
@@ -256,10 +256,14 @@ final class LocalCollection<S> {
     }
   }
 
-  /** See {@link TailBuffer#holds}. */
-  boolean holds(SliceId views, long length) {
-    PinnedSnapshot<S> base = find(views);
-    return base != null && base.buffer().holds(length);
+  /** The open slice that has {@code views} and {@link TailBuffer#holds} a length. */
+  @Nullable PinnedSnapshot<S> holder(SliceId views, long length) {
+    for (PinnedSnapshot<S> base : snapshots.ready()) {
+      if (base.serves(views) && base.buffer().holds(length)) {
+        return base;
+      }
+    }
+    return null;
   }
 
   void receive(TailNews news) {
@@ -299,10 +303,7 @@ final class LocalCollection<S> {
   }
 
   boolean isEmpty() {
-    return current == null
-        && snapshots.isEmpty()
-        && account.objects + tail.account.objects == 0
-        && gate.pins().isEmpty();
+    return current == null && snapshots.isEmpty() && account.objects == 0 && gate.pins().isEmpty();
   }
 
   void newSession() {

@@ -2,15 +2,11 @@ package dev.tidemark.core.keeper;
 
 import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.TailProgress;
-import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Served;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,17 +18,13 @@ final class LocalTail<S> {
   private static final long NO_FEED = 0;
 
   final ViewKeeper.Io<S> io;
-  final ResidentLedger ledger;
-  final Parking<S> parking;
   final HeldEntries entries;
 
-  /** Apart from the collection's, whose every change calls for a full report. */
-  final Account account;
-
+  private final ResidentLedger ledger;
+  private final Parking<S> parking;
   private final LocalCollection<S> collection;
   private final Snapshots<S> snapshots;
-  private final TailWork work;
-  private final ViewKeeper<S> keeper;
+  private final DueTails due;
 
   private long feed = NO_FEED;
   private ShardSet shards = ShardSet.EMPTY;
@@ -44,7 +36,7 @@ final class LocalTail<S> {
   /** Whether a session has begun, and has yet to say what is in service. */
   private boolean inNewSession;
 
-  private long servedAtLastTick;
+  /** Whether the planner waits for the rows of each length. */
   private boolean counted;
 
   /** The ready slices that do not keep up, as of the last look. */
@@ -63,16 +55,8 @@ final class LocalTail<S> {
     this.ledger = ledger;
     io = keeper.io;
     parking = keeper.parking;
-    work = keeper.tailWork;
-    this.keeper = keeper;
+    due = keeper.dueTails;
     entries = new HeldEntries(ledger);
-    account =
-        new Account(
-            () -> {
-              if (snapshots.assigned().isEmpty()) {
-                collection.changed();
-              }
-            });
   }
 
   void receive(TailNews news) {
@@ -104,6 +88,7 @@ final class LocalTail<S> {
     inNewSession = false;
     feed = NO_FEED;
     told = null;
+    snapshots.ready().forEach(base -> parkAbove(base, served));
     entries.discardAfter(served);
     snapshots.ready().forEach(base -> base.buffer().discardAfter(served));
   }
@@ -142,21 +127,25 @@ final class LocalTail<S> {
     entries.clear();
   }
 
-  TailBuffer<S> bufferOn(PinnedSnapshot<S> base) {
-    return new Extensions<>(this, base);
+  /** Parks what pinned cursors read of a slice past some length, while it still has the entries. */
+  void parkAbove(PinnedSnapshot<S> base, long length) {
+    if (!base.leased.isEmpty()) {
+      long start = base.version.tail().through();
+      long held = Math.max(start, entries.heldFor(base));
+      parking.park(base, length, held, entries.between(base, start, held));
+    }
   }
 
   void wake() {
-    work.wake(this);
+    due.wake(this);
   }
 
   /** Takes every slice as far as it can go now. */
   void advance(long nowMs) {
     entries.keepFor(snapshots.assigned());
-    entries.charge();
     List<PinnedSnapshot<S>> behind = List.of();
     for (PinnedSnapshot<S> base : snapshots.ready()) {
-      base.buffer().apply(nowMs);
+      base.buffer().advance(nowMs);
       if (!keepsUp(base, nowMs)) {
         behind = Stream.concat(behind.stream(), Stream.of(base)).toList();
       }
@@ -168,16 +157,14 @@ final class LocalTail<S> {
     if (snapshots.awaitsEntries()) {
       collection.changed();
     }
-    work.tickLater(this);
   }
 
-  /** Says whether it needs another tick. */
+  /** Says whether it needs another look. */
   boolean tick(long nowMs) {
     boolean more = false;
     for (PinnedSnapshot<S> base : snapshots.ready()) {
-      more |= base.buffer().tick(nowMs) || base.buffer().readable() < served;
+      more |= base.buffer().tick(nowMs);
     }
-    servedAtLastTick = served;
     return more || entries.awaitRoom();
   }
 
@@ -187,23 +174,18 @@ final class LocalTail<S> {
   }
 
   /** What the planner has yet to hear, if anything. */
-  @Nullable TailProgress progress(long nowMs) {
+  @Nullable TailProgress progress() {
     if (feed == NO_FEED) {
       return null;
     }
     var built = new ArrayList<TailProgress.Built>(0);
-    snapshots.ready().forEach(base -> base.buffer().reportTo(built, nowMs));
+    snapshots.ready().forEach(base -> base.buffer().reportTo(built, counted));
     TailProgress now = progressWith(built);
     if (built.isEmpty() && !isNews(now)) {
       return null;
     }
     told = now;
     return now;
-  }
-
-  /** Whether the planner waits for its {@link #progress}. */
-  boolean isAwaited() {
-    return feed != NO_FEED && (counted || isNews(progressWith(List.of())));
   }
 
   /** Only a copy that is catching up is waited for until it holds entries. */
@@ -224,64 +206,26 @@ final class LocalTail<S> {
         collection.name, feed, shards, readable == Long.MAX_VALUE ? 0 : readable, built);
   }
 
-  /**
-   * The longest extension of another slice of the same replica, whose segments need not be built
-   * again.
-   */
-  @Nullable PinnedSnapshot<S> longestLike(PinnedSnapshot<S> base) {
-    return snapshots.ready().stream()
-        .filter(other -> other.isOfReplica(base.spec, base.id().shards()))
-        .map(other -> other.buffer().lendable())
-        .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(each -> each.length))
-        .orElse(null);
-  }
-
   /** The length in service, as far as this node knows. */
   long served() {
     return served;
   }
 
-  long servedAtLastTick() {
-    return servedAtLastTick;
-  }
-
-  /** Entries that name a new field can come before the news that the base with it is current. */
-  boolean mayLackFields(PinnedSnapshot<S> base, long length) {
+  /**
+   * How much of what is held a base may take. Entries that name a new field can come before the
+   * news that the base with it is current.
+   */
+  long longestToAppend(PinnedSnapshot<S> base, long held) {
     for (PinnedSnapshot<S> other : snapshots.assigned()) {
-      if (length > served
-          && other.spec.edition() == base.spec.edition()
+      if (other.spec.edition() == base.spec.edition()
           && other.spec.fields().size() > base.spec.fields().size()) {
-        return true;
+        return Math.min(held, served);
       }
     }
-    return false;
+    return held;
   }
 
-  boolean isCounted() {
-    return counted;
-  }
-
-  /**
-   * Whether a later build is sure to fit. If not, only a length that is open is called readable.
-   */
   boolean hasAmpleRoom() {
     return ledger.hasAmpleRoom();
-  }
-
-  /**
-   * The planner keeps room for the most that unbuilt entries could take. Each tail may have its
-   * share of what is free in that doubt, so on average they take a quarter of it.
-   */
-  long mostUnbuilt() {
-    return ledger.room()
-        / 2
-        / keeper.collections()
-        * TailEntry.CHARGE_PER_BYTE
-        / TailSizes.MOST_PER_BYTE;
-  }
-
-  boolean takeSpareTime() {
-    return !io.isBusy() && work.takeSpareTime(this);
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Pages {
   private static final class Page {
     final ParkedSlice slice;
+    final ShardSet shards;
     final PageReader reader;
     final long deadlineMs;
 
@@ -38,11 +39,17 @@ final class Pages {
     @Nullable ObjectClaim claim;
 
     List<Piece> claimed = List.of();
+    boolean begun;
 
     Page(ParkedSlice slice, ShardSet shards, PageReader reader, long deadlineMs) {
       this.slice = slice;
       this.reader = reader;
+      this.shards = shards;
       this.deadlineMs = deadlineMs;
+    }
+
+    void begin() {
+      begun = true;
       for (Piece piece : slice.pieces) {
         if (piece.isSummary() || LayerPieces.isShared(piece)) {
           common.add(piece);
@@ -75,7 +82,12 @@ final class Pages {
 
   void advance(long nowMs) {
     for (Page page : waiting.isEmpty() ? List.<Page>of() : List.copyOf(waiting)) {
-      if (page.claim == null && nowMs < page.deadlineMs) {
+      ParkedSlice.State state = page.slice.state;
+      if (state == ParkedSlice.State.GONE) {
+        refuse(page, ErrorCode.VIEW_NOT_HELD, "the pinned version could not be put on the disk");
+        continue;
+      }
+      if (page.claim == null && nowMs < page.deadlineMs && state != ParkedSlice.State.BUILDING) {
         tryClaim(page);
       }
       ObjectClaim claim = page.claim;
@@ -96,6 +108,9 @@ final class Pages {
   }
 
   private void tryClaim(Page page) {
+    if (!page.begun) {
+      page.begin();
+    }
     long room = ledger.lacksRoom() && account.residentBytes > 0 ? 0 : ledger.room();
     var pieces = new ArrayList<>(page.common);
     long bytes = ledger.bytesToLoad(page.common);

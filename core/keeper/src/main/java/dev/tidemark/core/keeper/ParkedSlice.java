@@ -13,43 +13,53 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node keeps of a slice for pinned cursors: the names of its segments, and none of their
- * bytes. It is made with the slice's first lease, and parked when the planner lets go of the slice.
+ * bytes. It is made with the first lease of a length, and parked when the planner lets go of the
+ * slice.
  */
 public final class ParkedSlice {
   enum State {
     /** Its slice is still assigned, and serves its pages. */
     WAITING,
+    /** Its part of the tail is being built into segments on the disk, and its pages wait. */
+    BUILDING,
     PARKED,
     /** It takes no more pages, and goes when the last has ended. */
     ENDING,
     GONE
   }
 
-  /** Its stored segments, its summary, and its patched rows. */
-  final List<Piece> pieces;
+  /** Once it is parked: its stored segments, its summary, and those that the node has built. */
+  List<Piece> pieces = List.of();
+
+  /** The open slice, for as long as it is {@link State#WAITING}. */
+  @Nullable PinnedSnapshot<?> source;
 
   private final CollectionSpec spec;
   private final SliceId id;
   private final Version views;
   private final Digests digests;
+  private final long length;
 
   State state = State.WAITING;
   int leases;
   int pages;
   long marksBytes;
 
-  ParkedSlice(PinnedSnapshot<?> snapshot) {
+  ParkedSlice(PinnedSnapshot<?> snapshot, long length) {
+    this.length = length;
+    source = snapshot;
     spec = snapshot.spec;
     id = snapshot.id();
     views = snapshot.version.withoutPieces();
     digests = snapshot.digests;
-    pieces =
-        Stream.concat(snapshot.pieces().stream(), snapshot.patched.stream())
-            .map(ParkedSlice::withoutBytes)
-            .toList();
+  }
+
+  void consistOf(List<Piece> stored, List<Piece> built) {
+    pieces = Stream.concat(stored.stream(), built.stream()).map(ParkedSlice::withoutBytes).toList();
   }
 
   /** A logged object carries its bytes, which a pin would otherwise keep on the heap. */
@@ -88,6 +98,11 @@ public final class ParkedSlice {
 
   public SliceId id() {
     return id;
+  }
+
+  /** Of the tail on top of its views. */
+  public long length() {
+    return length;
   }
 
   /** As {@link PinnedSnapshot#part}. */

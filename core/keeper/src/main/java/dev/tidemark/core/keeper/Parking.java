@@ -1,10 +1,15 @@
 package dev.tidemark.core.keeper;
 
+import static java.util.function.Predicate.not;
+
 import dev.tidemark.core.keeper.ParkedSlice.State;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The versions that pinned cursors keep on this node's disk. A slice with a {@link Lease} is parked
  * when the planner lets go of it: its marks are written out, and each of its objects leaves a file
- * behind when it is freed. So a pin holds no memory, and nothing ever waits for one.
+ * behind when it is freed. A buffer cannot go to the disk, so the entries that a pin reads are then
+ * built into segments, straight into files. So a pin holds no memory, and needs none to be parked.
  *
  * <p>Past the quota, the slice that was parked first goes.
  */
@@ -49,14 +55,14 @@ final class Parking<S> {
     this.quotaBytes = quotaBytes;
   }
 
-  /** {@code open} gives the assigned slice that has some views, if there is one. */
+  /** {@code open} gives the assigned slice that has some views at its length, if there is one. */
   void lease(Lease lease, Function<SliceId, @Nullable PinnedSnapshot<S>> open, long nowMs) {
     var slices = new ArrayList<ParkedSlice>();
     for (SliceId views : lease.views()) {
       ParkedSlice slice = find(lease.id(), views);
       PinnedSnapshot<S> snapshot = slice == null ? open.apply(views) : null;
       if (snapshot != null) {
-        slice = snapshot.toPark();
+        slice = snapshot.toPark(lease.length());
       }
       if (slice != null) {
         slice.leases++;
@@ -73,32 +79,72 @@ final class Parking<S> {
     Held held = leases.remove(id);
     for (ParkedSlice slice : held == null ? List.<ParkedSlice>of() : held.slices()) {
       if (--slice.leases == 0) {
+        if (slice.source != null) {
+          slice.source.leased.remove(slice.length());
+        }
         unpark(slice);
       }
     }
   }
 
-  /** The parked slice that a lease has for these views. */
+  /** The slice that a lease has for these views, if it is parked or about to be. */
   @Nullable ParkedSlice find(Lease.Id id, SliceId views) {
     Held held = leases.get(id);
     return held == null
         ? null
         : held.slices().stream()
-            .filter(slice -> slice.state == State.PARKED && slice.serves(views))
+            .filter(slice -> slice.state == State.PARKED || slice.state == State.BUILDING)
+            .filter(slice -> slice.serves(views))
             .findFirst()
             .orElse(null);
   }
 
-  /** An open slice takes no more searches. It still has its objects. */
-  void dropped(PinnedSnapshot<S> snapshot) {
-    ParkedSlice slice = snapshot.leased;
-    if (slice != null && slice.leases > 0) {
-      slice.state = State.PARKED;
-      parked.add(slice);
-      slice.objects().forEach(object -> references.merge(object, 1, Integer::sum));
-      slice.marksBytes = io.park(slice, snapshot.opened());
-      bytes += slice.marksBytes;
+  /**
+   * Parks an open slice at each leased length above {@code after}. It still has its objects.
+   *
+   * @param entries all that follow the slice, up to {@code held}
+   */
+  void park(PinnedSnapshot<S> base, long after, long held, List<TailEntry> entries) {
+    List<TailEntry> own = TailEntry.cutTo(base.id().shards(), entries);
+    var toBuild = new ArrayList<ParkedSlice>();
+    Collection<ParkedSlice> leased = base.leased.tailMap(after, false).values();
+    for (ParkedSlice slice : leased) {
+      slice.source = null;
+      if (slice.length() > held) {
+        slice.state = State.GONE;
+      } else if (TailEntry.countThrough(own, slice.length()) == 0) {
+        enter(slice, base, base.patched, io.park(slice, base.opened()));
+      } else {
+        slice.state = State.BUILDING;
+        toBuild.add(slice);
+      }
     }
+    leased.clear();
+    if (!toBuild.isEmpty()) {
+      base.references.acquire();
+      io.parkTails(new TailsToPark<>(base, own, toBuild));
+    }
+  }
+
+  /** Those that could not be built end their pins. */
+  void built(TailsToPark<S> job, List<TailsToPark.Built> results) {
+    var inMemory = new HashSet<>(Piece.objectsOf(job.base().patched));
+    job.slices().forEach(slice -> slice.state = State.GONE);
+    for (TailsToPark.Built each : results) {
+      enter(each.slice(), job.base(), each.pieces(), each.marksBytes());
+      Piece.objectsOf(each.pieces()).stream().filter(not(inMemory::contains)).forEach(this::keeps);
+    }
+    job.slices().stream().filter(slice -> slice.leases == 0).forEach(this::unpark);
+    job.base().release();
+  }
+
+  private void enter(ParkedSlice slice, PinnedSnapshot<S> base, List<Piece> built, long marks) {
+    slice.consistOf(base.pieces(), built);
+    slice.state = State.PARKED;
+    parked.add(slice);
+    slice.objects().forEach(object -> references.merge(object, 1, Integer::sum));
+    slice.marksBytes = marks;
+    bytes += marks;
   }
 
   /** An object is about to be freed. Says whether it must leave a file behind. */

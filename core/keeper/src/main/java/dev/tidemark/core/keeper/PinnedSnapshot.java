@@ -16,13 +16,15 @@ import dev.tidemark.model.VersionDiff;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A slice on its node: the views of one replica's shards at one version, or those with a part of
- * the tail, which its {@link TailBuffer} gives. Its assignment holds one reference to it and each
- * search another, and it holds its objects until the last is released.
+ * A slice on its node: the views of one replica's shards at one version, with a {@link TailBuffer}
+ * on top. Its assignment holds one reference to it and each search another, and it holds its
+ * objects until the last is released.
  *
  * @param <S> the engine's open form of it
  */
@@ -36,11 +38,7 @@ public final class PinnedSnapshot<S> {
     READY
   }
 
-  final SliceOwner<S> owner;
-
-  /** Whether it adds a length of the tail to another slice. */
-  private final boolean extension;
-
+  final Snapshots<S> owner;
   final References references;
   final Version version;
   final long assignedAtMs;
@@ -60,8 +58,8 @@ public final class PinnedSnapshot<S> {
   /** Their slots. While it opens, these are of all that it may come to have. */
   BitSet patchedSegments = new BitSet();
 
-  /** What is to be parked of it, once it has had a lease. */
-  @Nullable ParkedSlice leased;
+  /** What is to be parked of it, by the lengths that have leases. */
+  final NavigableMap<Long, ParkedSlice> leased = new TreeMap<>();
 
   State state = State.LOADING;
   Purpose purpose;
@@ -85,26 +83,20 @@ public final class PinnedSnapshot<S> {
   /** What its open builds on, and only while that runs. */
   @Nullable PinnedSnapshot<S> base;
 
-  /** Another snapshot whose built segments its open may take over, and only while that runs. */
-  @Nullable PinnedSnapshot<S> lender;
-
   /** The tail entries that its segments lack, and only while it opens. */
   private List<TailEntry> entries = List.of();
 
-  /** It is what its shards have at every length of the tail from this one to {@link #reach}. */
-  long length;
-
-  volatile long reach;
+  /**
+   * The last entry with rows of its own that its seals have overtaken. No shorter tail is of it.
+   */
+  long leastLength;
 
   /** No version has a longer tail on this base. That is known once it is superseded. */
   long lastLength = Long.MAX_VALUE;
 
-  /** Whether a search has asked for it to be opened. */
-  boolean awaited;
-
   boolean cramped;
 
-  /** Set before it is published to searches, unless it is an extension itself. */
+  /** Set before it is published to searches. */
   @Nullable TailBuffer<S> buffer;
 
   /** Set before the snapshot is published to searches. */
@@ -120,7 +112,6 @@ public final class PinnedSnapshot<S> {
       @Nullable PinnedSnapshot<S> like,
       long nowMs) {
     this.owner = owner;
-    this.extension = false;
     this.spec = spec.at(version);
     this.id = id;
     this.version = version;
@@ -134,37 +125,18 @@ public final class PinnedSnapshot<S> {
     this.references = new References(() -> owner.lastReleased(this));
   }
 
-  /** An extension of an open snapshot, which holds the segments for it. */
-  PinnedSnapshot(SliceOwner<S> owner, PinnedSnapshot<S> of, long nowMs) {
-    this.owner = owner;
-    extension = true;
-    spec = of.spec;
-    id = of.id;
-    version = of.version;
-    purpose = of.purpose;
-    digests = of.digests;
-    segments = of.segments;
-    assignedAtMs = nowMs;
-    state = State.OPENING;
-    references = new References(() -> owner.lastReleased(this));
+  /** Has its open take in the entries that its seals have overtaken. */
+  void include(List<TailEntry> overtaken) {
+    entries = TailEntry.cutTo(id.shards(), overtaken);
+    leastLength = entries.isEmpty() ? 0 : entries.getLast().change();
   }
 
-  /** Has its open take in the entries that are not flushed, up to a length. */
-  void include(List<TailEntry> unflushed, long through) {
-    entries = unflushed;
-    reach = through;
-    length = 0;
-    for (int at = unflushed.size() - 1; at >= 0 && length == 0; at--) {
-      length =
-          TailEntry.cutTo(id.shards(), unflushed.subList(at, at + 1)).isEmpty()
-              ? 0
-              : unflushed.get(at).change();
-    }
+  LocalCollection<S> collection() {
+    return owner.collection();
   }
 
   void endOpen() {
     base = null;
-    lender = null;
     entries = List.of();
   }
 
@@ -179,21 +151,9 @@ public final class PinnedSnapshot<S> {
     patched = result.patched();
   }
 
-  public boolean isExtension() {
-    return extension;
-  }
-
-  /**
-   * While it opens: the tail entries to read beside its {@link #pieces}. They may have other shards
-   * too.
-   */
+  /** While it opens: the tail entries to read beside its {@link #pieces}. */
   public List<TailEntry> entries() {
     return entries;
-  }
-
-  /** While it opens: whether a search waits, so that work which can be put off should be. */
-  public boolean isAwaited() {
-    return awaited;
   }
 
   /**
@@ -258,11 +218,8 @@ public final class PinnedSnapshot<S> {
     references.release();
   }
 
-  ParkedSlice toPark() {
-    if (leased == null) {
-      leased = new ParkedSlice(this);
-    }
-    return leased;
+  ParkedSlice toPark(long length) {
+    return leased.computeIfAbsent(length, _ -> new ParkedSlice(this, length));
   }
 
   boolean serves(SliceId views) {

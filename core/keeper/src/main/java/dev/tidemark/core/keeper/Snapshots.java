@@ -25,14 +25,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A snapshot that is no longer assigned takes no more searches. It is disposed of when the last
  * one ends or, if it is not open yet, when its {@link Replica} has no more use for it.
  */
-final class Snapshots<S> implements SliceOwner<S> {
+final class Snapshots<S> {
   static final long REOPEN_MS = 1_000;
 
   private final LocalCollection<S> collection;
   final SegmentClaims claims;
   private final ViewKeeper.Io<S> io;
   private final ResidentLedger ledger;
-  private final Parking<S> parking;
   private final Account account;
 
   private Map<SliceId, PinnedSnapshot<S>> assigned = new LinkedHashMap<>();
@@ -50,12 +49,7 @@ final class Snapshots<S> implements SliceOwner<S> {
   private volatile List<PinnedSnapshot<S>> opening = List.of();
 
   Snapshots(
-      LocalCollection<S> collection,
-      ViewKeeper.Io<S> io,
-      ResidentLedger ledger,
-      Parking<S> parking,
-      Account account) {
-    this.parking = parking;
+      LocalCollection<S> collection, ViewKeeper.Io<S> io, ResidentLedger ledger, Account account) {
     this.collection = collection;
     this.io = io;
     this.ledger = ledger;
@@ -193,19 +187,18 @@ final class Snapshots<S> implements SliceOwner<S> {
       case OPENING -> {}
       case READY -> {
         snapshot.buffer().close();
-        parking.dropped(snapshot);
+        collection.tail.parkAbove(snapshot, -1);
         snapshot.release();
       }
     }
   }
 
-  @Override
-  public LocalCollection<S> collection() {
+  LocalCollection<S> collection() {
     return collection;
   }
 
-  @Override
-  public void lastReleased(PinnedSnapshot<S> snapshot) {
+  /** Any thread may call it. */
+  void lastReleased(PinnedSnapshot<S> snapshot) {
     io.post(() -> dispose(snapshot));
   }
 
@@ -281,19 +274,13 @@ final class Snapshots<S> implements SliceOwner<S> {
 
   private void open(Replica<S> replica, PinnedSnapshot<S> snapshot) {
     TailSpan span = snapshot.version.tail();
-    snapshot.include(
-        collection.tail.entries.between(snapshot, span.flushed(), span.through()), span.through());
+    snapshot.include(collection.tail.entries.between(snapshot, span.flushed(), span.through()));
     snapshot.base = baseFor(replica, snapshot);
     if (snapshot.base != null) {
       snapshot.patchedSegments.or(snapshot.base.patchedSegments);
     }
     // No room is kept for building the entries that a seal overtakes a second time.
     snapshot.cramped = !collection.tail.hasAmpleRoom();
-    snapshot.lender = span.hasEntries() ? collection.tail.longestLike(snapshot) : null;
-    if (snapshot.lender != null) {
-      snapshot.patchedSegments.or(
-          claims.claim(snapshot.spec, snapshot.lender.patched, snapshot.purpose));
-    }
     snapshot.state = State.OPENING;
     replica.opening = snapshot;
     opening = Stream.concat(opening.stream(), Stream.of(snapshot)).toList();
@@ -321,14 +308,12 @@ final class Snapshots<S> implements SliceOwner<S> {
         : best;
   }
 
-  @Override
-  public void built(PinnedSnapshot<S> opening, Piece patched) {
+  void built(PinnedSnapshot<S> opening, Piece patched) {
     ledger.built(opening, account, patched);
     opening.patchedSegments.or(claims.claim(opening.spec, List.of(patched), opening.purpose));
   }
 
-  @Override
-  public void opened(PinnedSnapshot<S> snapshot, Opened<S> opened, long nowMs) {
+  void opened(PinnedSnapshot<S> snapshot, Opened<S> opened, long nowMs) {
     snapshot.take(opened);
     snapshot.patchedSegments = claims.claim(snapshot.spec, opened.patched(), snapshot.purpose);
     Replica<S> replica = endOpen(snapshot);
@@ -341,16 +326,14 @@ final class Snapshots<S> implements SliceOwner<S> {
       snapshot.state = State.READY;
       snapshot.trouble = null;
       snapshot.waste = opened.waste();
-      snapshot.buffer = collection.tail.bufferOn(snapshot);
+      snapshot.buffer = new TailBuffer<>(collection.tail, snapshot);
       collection.tail.wake();
       publish();
       keepPatched();
     }
   }
 
-  @Override
-  public void openFailed(
-      PinnedSnapshot<S> snapshot, ReplicaReport.@Nullable Trouble trouble, long nowMs) {
+  void openFailed(PinnedSnapshot<S> snapshot, ReplicaReport.@Nullable Trouble trouble, long nowMs) {
     endOpen(snapshot);
     snapshot.patchedSegments = new BitSet();
     if (snapshot.dropped) {
@@ -365,7 +348,7 @@ final class Snapshots<S> implements SliceOwner<S> {
 
   /** Lets go of the patched rows that an open has left behind. */
   private void keepPatched() {
-    if (account.builtBytes + collection.tail.account.builtBytes > 0) {
+    if (account.builtBytes > 0) {
       keepClaims();
     }
   }

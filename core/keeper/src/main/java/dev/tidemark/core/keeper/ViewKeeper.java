@@ -6,6 +6,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.core.protocol.TailNews;
 import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
@@ -70,6 +71,12 @@ public final class ViewKeeper<S> {
     /** Starts writing an open slice's marks to the disk, and says how many bytes they take. */
     long park(ParkedSlice slice, S opened);
 
+    /**
+     * Starts the same for slices that have entries on top, which must end in one call of {@link
+     * #tailsParked}.
+     */
+    void parkTails(TailsToPark<S> job);
+
     /** Deletes those marks. */
     void unpark(ParkedSlice slice);
 
@@ -79,18 +86,19 @@ public final class ViewKeeper<S> {
      */
     void open(PinnedSnapshot<S> slice);
 
+    /**
+     * Starts an append, which must end in one call of {@link #appended} or {@link #appendFailed}.
+     */
+    void append(Append<S> append);
+
+    /** The rows of a buffer at a length. */
+    SliceRows count(SliceAt<S> buffered);
+
     /** Closes a slice that nothing reads any more. Its objects may be freed next. */
     void close(PinnedSnapshot<S> slice);
 
     /** Puts an object back into the store, if this node has it. */
     void restore(StoredObject object);
-
-    /**
-     * Whether it is to build no length of a tail that nobody has asked for. That is a fault hook.
-     */
-    default boolean isBusy() {
-      return false;
-    }
 
     /** Called on any thread: has {@code event} run on the keeper's. */
     void post(Runnable event);
@@ -100,7 +108,7 @@ public final class ViewKeeper<S> {
   final String id;
   final QueryRouter entry;
   final Parking<S> parking;
-  final TailWork tailWork = new TailWork();
+  final DueTails dueTails = new DueTails();
   private final Pages pages;
   private final Set<Lease.Id> awaitedLeases = new HashSet<>();
   private final ResidentLedger ledger;
@@ -267,22 +275,36 @@ public final class ViewKeeper<S> {
     slice.owner.opened(slice, opened, nowMs);
   }
 
+  public void appended(Append<S> append, S buffer) {
+    append.slice().buffer().appended(append, buffer);
+  }
+
+  /** The copy reports why, and tries again with a new buffer. */
+  public void appendFailed(Append<S> append, String detail) {
+    append.slice().buffer().appendFailed(troubleOf(append.slice(), null, detail, 0), nowMs);
+  }
+
+  /** {@code built} leaves out the slices that could not be parked. */
+  public void tailsParked(TailsToPark<S> job, List<TailsToPark.Built> built) {
+    parking.built(job, built);
+  }
+
   /** Takes, renews or ends a lease, for those of its views that this node has. */
   public void lease(Lease lease) {
     LocalCollection<S> local = collections.get(lease.collection());
     Runnable take =
         () ->
             parking.lease(
-                lease, views -> local == null ? null : local.find(views, lease.length()), nowMs);
+                lease, views -> local == null ? null : local.holder(views, lease.length()), nowMs);
     take.run();
     awaitedLeases.remove(lease.id());
     if (local != null
         && !lease.views().stream()
             .allMatch(
                 views ->
-                    local.find(views, lease.length()) != null
+                    local.holder(views, lease.length()) != null
                         || parking.find(lease.id(), views) != null)) {
-      // A copy that did not serve the first page may have yet to build its length.
+      // A copy that did not serve the first page may have yet to get its entries.
       awaitedLeases.add(lease.id());
       whenOpen(
           local,
@@ -316,15 +338,17 @@ public final class ViewKeeper<S> {
   /** The same for one that found no room for so many bytes of patched rows. */
   public void openFailed(
       PinnedSnapshot<S> slice, @Nullable StoredObject culprit, String detail, long patchBytes) {
+    slice.owner.openFailed(slice, troubleOf(slice, culprit, detail, patchBytes), nowMs);
+  }
+
+  private static ReplicaReport.@Nullable Trouble troubleOf(
+      PinnedSnapshot<?> slice, @Nullable StoredObject culprit, String detail, long patchBytes) {
     List<Piece> pieces = slice.pieces();
     StoredObject blamed =
         culprit != null || pieces.isEmpty() ? culprit : pieces.getLast().content().rows();
-    slice.owner.openFailed(
-        slice,
-        blamed == null
-            ? null
-            : new ReplicaReport.Trouble(blamed, culprit != null, detail, patchBytes),
-        nowMs);
+    return blamed == null
+        ? null
+        : new ReplicaReport.Trouble(blamed, culprit != null, detail, patchBytes);
   }
 
   /** A running engine would not open a slice. Without a culprit, its last new object is blamed. */
@@ -367,11 +391,6 @@ public final class ViewKeeper<S> {
     return opening.base == null ? null : opening.base.opened();
   }
 
-  /** Another of the engine's slices, whose segments of tail entries an open may take over. */
-  public @Nullable S lender(PinnedSnapshot<S> opening) {
-    return opening.lender == null ? null : opening.lender.opened();
-  }
-
   long nowMs() {
     return nowMs;
   }
@@ -388,7 +407,7 @@ public final class ViewKeeper<S> {
     parking.advance(nowMs);
     ledger.advance(nowMs);
     pages.advance(nowMs);
-    tailWork.advance(nowMs);
+    dueTails.advance(nowMs);
     for (LocalCollection<S> collection : List.copyOf(toOpen)) {
       if (!collection.advance(nowMs)) {
         toOpen.remove(collection);
@@ -420,14 +439,11 @@ public final class ViewKeeper<S> {
     if (conversation.reportDue(hasNews(), nowMs)) {
       io.send(leader, report());
     }
-    List<TailProgress> tails = tailWork.takeProgress();
+    List<TailProgress> tails = dueTails.takeProgress();
     if (!tails.isEmpty() && conversation.isOpen()) {
       io.send(
           leader,
           new FromPeer.TailReport(conversation.session(), conversation.nextTailReport(), tails));
-    }
-    if (tailWork.hasSpareWork()) {
-      io.post(() -> {});
     }
   }
 
@@ -478,19 +494,19 @@ public final class ViewKeeper<S> {
    *
    * @throws TidemarkException if it does not hold one of those very views
    */
-  public List<PinnedSnapshot<S>> acquire(String collection, List<SliceId> views, long length) {
+  public List<SliceAt<S>> acquire(String collection, List<SliceId> views, long length) {
     LocalCollection<S> local = published.get(collection);
-    var held = new ArrayList<PinnedSnapshot<S>>(views.size());
+    var held = new ArrayList<SliceAt<S>>(views.size());
     for (SliceId wanted : views) {
-      PinnedSnapshot<S> slice = local == null ? null : local.find(wanted, length);
-      if (slice == null || !slice.references.tryAcquire()) {
-        held.forEach(PinnedSnapshot::release);
+      SliceAt<S> found = local == null ? null : local.find(wanted, length);
+      if (found == null || !found.slice().references.tryAcquire()) {
+        held.forEach(each -> each.slice().release());
         throw new TidemarkException(
             ErrorCode.VIEW_NOT_HELD,
             "node %s does not hold shards %s of %s as of version %d"
                 .formatted(id, wanted.shards(), collection, wanted.viewVersion()));
       }
-      held.add(slice);
+      held.add(found);
     }
     return held;
   }
@@ -512,7 +528,7 @@ public final class ViewKeeper<S> {
     io.post(event);
   }
 
-  /** The part of {@link #memory} that is the lines of tail entries. */
+  /** The part of {@link #memory} that is tail entries and their buffers. */
   public long lineBytes() {
     return lineBytes;
   }
@@ -538,7 +554,7 @@ public final class ViewKeeper<S> {
   /** Whether it has all that it needs to open these views at a length, and waits for nobody. */
   public boolean holds(String collection, List<SliceId> views, long length) {
     LocalCollection<S> local = published.get(collection);
-    return local != null && views.stream().allMatch(each -> local.holds(each, length));
+    return local != null && views.stream().allMatch(each -> local.holder(each, length) != null);
   }
 
   private void whenOpen(LocalCollection<S> local, List<SliceId> views, long length, Runnable then) {
@@ -585,9 +601,5 @@ public final class ViewKeeper<S> {
 
   public FromPeer.Phase phase() {
     return phase;
-  }
-
-  int collections() {
-    return Math.max(1, collections.size());
   }
 }

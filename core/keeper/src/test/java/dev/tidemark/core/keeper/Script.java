@@ -9,12 +9,14 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.protocol.VersionDelta;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.IgnoredLines;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -27,7 +29,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +49,8 @@ final class Script implements ViewKeeper.Io<String> {
   final List<FromPeer> sent = new ArrayList<>();
   private final List<String> decisions = new ArrayList<>();
   final ArrayDeque<PinnedSnapshot<String>> opening = new ArrayDeque<>();
+  final ArrayDeque<Append<String>> appending = new ArrayDeque<>();
+  final ArrayDeque<TailsToPark<String>> parking = new ArrayDeque<>();
   private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
   CollectionSpec spec = spec("shop", 1);
   Session session = Session.NONE;
@@ -206,6 +212,19 @@ final class Script implements ViewKeeper.Io<String> {
     settle();
   }
 
+  /** Ends the oldest append. A buffer is named by the numbers of its entries. */
+  void appended() {
+    Append<String> append = appending.remove();
+    keeper.appended(append, contentsAfter(append));
+    settle();
+  }
+
+  private static String contentsAfter(Append<String> append) {
+    return append.entries().stream()
+        .map(entry -> "+" + entry.change())
+        .collect(Collectors.joining("", Objects.requireNonNullElse(append.buffer(), ""), ""));
+  }
+
   void freed(String... objects) {
     Stream.of(objects).forEach(name -> keeper.freed(object(name)));
     settle();
@@ -217,7 +236,7 @@ final class Script implements ViewKeeper.Io<String> {
   }
 
   PinnedSnapshot<String> search(long viewVersion) {
-    return keeper.acquire(spec.name(), List.of(slice(viewVersion)), 0).getFirst();
+    return keeper.acquire(spec.name(), List.of(slice(viewVersion)), 0).getFirst().slice();
   }
 
   void pass(long ms) {
@@ -295,6 +314,25 @@ final class Script implements ViewKeeper.Io<String> {
   public long park(ParkedSlice slice, String opened) {
     decisions.add("park " + slice.id().viewVersion());
     return 0;
+  }
+
+  @Override
+  public void parkTails(TailsToPark<String> job) {
+    parking.add(job);
+    decisions.add("build " + job.slices().stream().map(ParkedSlice::length).toList());
+  }
+
+  @Override
+  public void append(Append<String> append) {
+    appending.add(append);
+    String kind = append.buffer() == null ? "replay " : "append ";
+    decisions.add(kind + append.slice().id().viewVersion() + contentsAfter(append));
+  }
+
+  /** Each shard has as many rows as the length says. */
+  @Override
+  public SliceRows count(SliceAt<String> at) {
+    return new SliceRows(at.slice().id(), List.of(at.length(), at.length()), IgnoredLines.NONE);
   }
 
   @Override

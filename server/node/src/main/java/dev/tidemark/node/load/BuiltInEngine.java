@@ -1,5 +1,6 @@
 package dev.tidemark.node.load;
 
+import dev.tidemark.core.keeper.Append;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.protocol.ReplicaReport;
@@ -9,6 +10,7 @@ import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.Slice;
 import dev.tidemark.engine.process.SupervisedEngine.Mender;
+import dev.tidemark.engine.tail.BuiltTail;
 import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
@@ -43,9 +45,6 @@ final class BuiltInEngine implements ServingEngine {
 
   private static final long SMALL_TAIL_BYTES = 2 << 20;
 
-  /** A length that waited for the collector would hold up its writes, so only a large one does. */
-  private static final long UNPACED_TAIL_BYTES = 512 << 10;
-
   private static final Executor INLINE = Runnable::run;
 
   final Engine engine;
@@ -53,6 +52,8 @@ final class BuiltInEngine implements ServingEngine {
   private final ExecutorService small = lane("open-small-");
   private final ExecutorService edited = lane("open-edited-");
   private final ExecutorService large = lane("open-large-");
+  final ExecutorService parking = lane("park-");
+  private final Appender appender = new Appender(small, edited);
 
   private final long partBytes;
 
@@ -77,25 +78,22 @@ final class BuiltInEngine implements ServingEngine {
   public CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
-      @Nullable View lender,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
-    Slice previous = base instanceof View.InProcess its ? its.slice() : null;
+    View.Segments earlier = base instanceof View.Segments its ? its : null;
+    Slice previous = earlier == null ? null : earlier.base().slice();
     TailParts tail =
         TailParts.plan(
             snapshot.spec(),
             snapshot.id().shards(),
             snapshot.entries(),
-            List.of(tailOf(base), tailOf(lender)),
+            earlier == null ? List.of() : List.of(earlier.overtaken()),
             partBytes,
-            snapshot.isCramped()
-                ? TailParts.Joins.NONE
-                : snapshot.isAwaited() ? TailParts.Joins.QUICK : TailParts.Joins.ALL);
+            snapshot.isCramped() ? TailParts.Joins.NONE : TailParts.Joins.ALL);
     Executor lane = laneOf(snapshot, tail, previous);
-    long unpaced = snapshot.isExtension() ? UNPACED_TAIL_BYTES : StoredObject.SMALL_BYTES;
     PatchStore paced =
         (piece, objects) -> {
-          if (piece.content().charge() > unpaced && !lane.equals(INLINE)) {
+          if (piece.content().charge() > StoredObject.SMALL_BYTES && !lane.equals(INLINE)) {
             Garbage.OF_THIS_PROCESS.awaitRoom();
           }
           return patched.keep(piece, objects);
@@ -104,8 +102,9 @@ final class BuiltInEngine implements ServingEngine {
         () -> openNow(snapshot, tail, previous, loaded, paced), lane);
   }
 
-  private static TailParts tailOf(@Nullable View view) {
-    return view instanceof View.InProcess its ? its.tail() : TailParts.NONE;
+  @Override
+  public CompletableFuture<View> append(Append<View> append, boolean mayInline) {
+    return appender.append(append, mayInline);
   }
 
   /**
@@ -119,13 +118,6 @@ final class BuiltInEngine implements ServingEngine {
     }
     if (tail.hasEdits()) {
       return edited;
-    }
-    if (snapshot.isExtension()) {
-      boolean light =
-          tail.unbuiltBytes() <= INLINE_TAIL_BYTES
-              && previous != null
-              && previous.liveRows().built().isEmpty();
-      return light ? INLINE : small;
     }
     List<Piece> pieces = snapshot.pieces();
     if (pieces.stream().anyMatch(piece -> piece.content().editCount() > 0)) {
@@ -157,14 +149,17 @@ final class BuiltInEngine implements ServingEngine {
     Slice slice =
         engine.slice(snapshot.spec(), snapshot.id().shards(), all, loaded, previous, patched);
     var waste = new ArrayList<ReplicaReport.Waste>();
-    for (Piece piece : snapshot.isExtension() ? List.<Piece>of() : pieces) {
+    for (Piece piece : pieces) {
       int hidden = slice.hiddenRows(piece.id());
       if (hidden > 0) {
         waste.add(new ReplicaReport.Waste(piece.id(), hidden, slice.hiddenBytes(piece)));
       }
     }
     return new Opened<>(
-        new View.InProcess(slice, tail),
+        new View.Segments(
+            new BuiltTail.Base(
+                engine, snapshot.spec(), snapshot.id().shards(), all, loaded, slice, partBytes),
+            tail),
         waste,
         slice.liveRows().counts(snapshot.id().shards()),
         Stream.concat(tail.pieces().stream(), slice.liveRows().built().stream()).toList(),
@@ -180,10 +175,13 @@ final class BuiltInEngine implements ServingEngine {
     memory.free(object, held);
   }
 
-  /** Waits for the opens that are running, which read loaded objects, and drops the rest. */
+  /**
+   * Waits for the opens and appends that are running, which read loaded objects, and drops the
+   * rest.
+   */
   @Override
   public void close() {
-    for (ExecutorService lane : List.of(small, edited, large)) {
+    for (ExecutorService lane : List.of(small, edited, large, parking)) {
       lane.shutdownNow();
       lane.close();
     }

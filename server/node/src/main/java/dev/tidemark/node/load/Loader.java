@@ -396,6 +396,11 @@ public final class Loader implements AutoCloseable {
     }
   }
 
+  /** Writes the file of an object that was built for pinned cursors, and is not resident. */
+  Path pin(StoredObject object, byte[] bytes) throws IOException {
+    return pinned.computeIfAbsent(object, cache::hold).write(ByteBuffer.wrap(bytes));
+  }
+
   /** Lets go of the file that a free has kept for pinned cursors, or is about to. */
   public void unpin(StoredObject object) {
     frees.execute(Objects.requireNonNull(pinned.remove(object))::close);

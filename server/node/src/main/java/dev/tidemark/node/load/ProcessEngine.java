@@ -227,7 +227,6 @@ public final class ProcessEngine implements ServingEngine {
   public CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
-      @Nullable View lender,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
     return open(snapshot.spec(), snapshot.pieces())

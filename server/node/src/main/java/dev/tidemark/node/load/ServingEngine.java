@@ -1,5 +1,6 @@
 package dev.tidemark.node.load;
 
+import dev.tidemark.core.keeper.Append;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.engine.OpenObject;
@@ -33,15 +34,22 @@ public sealed interface ServingEngine extends Closeable permits BuiltInEngine, P
    * Joins loaded objects.
    *
    * @param base an earlier view of the same replica to build on, which may be closed
-   * @param lender another, whose segments of tail entries it may take over
    * @param patched takes the segments that it builds from patches and tail entries
    */
   CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
-      @Nullable View lender,
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched);
+
+  /**
+   * Gives the buffer that has the entries.
+   *
+   * @param mayInline whether the caller's thread may do quick work itself
+   */
+  default CompletableFuture<View> append(Append<View> append, boolean mayInline) {
+    throw new UnsupportedOperationException("an opaque collection has no tail");
+  }
 
   void close(View view);
 

@@ -8,10 +8,10 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
-import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.keeper.SliceAt;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Partial;
-import dev.tidemark.engine.Slice;
+import dev.tidemark.engine.Searchable;
 import dev.tidemark.engine.search.Queries;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
@@ -37,7 +37,7 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
   public CompletableFuture<List<Part<ShardResult>>> search(Work work) {
     return threads.run(
         queries.spec().name(),
-        work.slices().getFirst().usualMicros(),
+        work.slices().getFirst().slice().usualMicros(),
         !queries.hasVector(),
         work.ask().deadlineNanos(),
         attempt -> searchNow(work, attempt));
@@ -48,17 +48,18 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
     try {
       var parts = new ArrayList<Part<ShardResult>>(work.views().size());
       for (int i = 0; i < work.views().size(); i++) {
-        PinnedSnapshot<View> held = work.slices().get(i);
+        SliceAt<View> held = work.slices().get(i);
         ShardSet shards = work.views().get(i).shards();
-        Slice slice = ((View.InProcess) held.opened()).slice();
+        Searchable slice = ((View.InProcess) held.opened()).at(held.length());
         List<Partial> found =
             queries.search(slice, shards, attempt, attempt.heap, attempt.idleCores());
         parts.add(
-            held.part(work.ask().node(), shards, ShardResult.of(found, work.ask().forPeer())));
+            held.slice()
+                .part(work.ask().node(), shards, ShardResult.of(found, work.ask().forPeer())));
       }
       return parts;
     } finally {
-      work.slices().getFirst().spent(attempt.cpuNanos() / 1_000 + HANDLING_MICROS);
+      work.slices().getFirst().slice().spent(attempt.cpuNanos() / 1_000 + HANDLING_MICROS);
     }
   }
 

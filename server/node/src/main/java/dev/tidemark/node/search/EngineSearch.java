@@ -2,7 +2,7 @@ package dev.tidemark.node.search;
 
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
-import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.keeper.SliceAt;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.model.ShardSet;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  */
 sealed interface EngineSearch permits BuiltInSearch, ProcessSearch {
   /** Views to search on this node, each with the slice that is held for it. */
-  record Work(ShardServer.Ask ask, List<PinnedSnapshot<View>> slices, List<SliceId> views) {}
+  record Work(ShardServer.Ask ask, List<SliceAt<View>> slices, List<SliceId> views) {}
 
   /** The shards that can have a match. */
   ShardSet shards();

@@ -28,7 +28,7 @@ record ProcessSearch(ProcessEngine engine, EngineMerges merges, CollectionSpec s
   public CompletableFuture<List<Part<ShardResult>>> search(Work work) {
     var parts = new ArrayList<CompletableFuture<Part<ShardResult>>>();
     for (int i = 0; i < work.views().size(); i++) {
-      PinnedSnapshot<View> slice = work.slices().get(i);
+      PinnedSnapshot<View> slice = work.slices().get(i).slice();
       ShardSet shards = work.views().get(i).shards();
       parts.add(
           search((View.Named) slice.opened(), shards, work.ask())

@@ -4,7 +4,7 @@ import dev.tidemark.api.Checks;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.core.entry.Part;
-import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.keeper.SliceAt;
 import dev.tidemark.core.keeper.UsageMeter;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Lease;
@@ -186,7 +186,7 @@ public final class ShardServer implements Turns.Cores {
 
   private CompletableFuture<List<Part<ShardResult>>> search(
       Ask ask, List<SliceId> views, Lease.@Nullable Id lease) {
-    List<PinnedSnapshot<View>> slices;
+    List<SliceAt<View>> slices;
     try {
       slices = keeper.acquire(ask.collection(), views, ask.length());
     } catch (TidemarkException notHeld) {
@@ -201,8 +201,8 @@ public final class ShardServer implements Turns.Cores {
   }
 
   /**
-   * A route names a follower ahead of its report, so it may be a moment short of ready. And a busy
-   * copy builds a length of its tail only when it is asked for.
+   * A route names a follower ahead of its report, so it may be a moment short of ready, or of the
+   * length.
    */
   private CompletableFuture<List<Part<ShardResult>>> searchOnceOpen(
       Ask ask, List<SliceId> views, TidemarkException notHeld) {
@@ -228,13 +228,13 @@ public final class ShardServer implements Turns.Cores {
   }
 
   private CompletableFuture<List<Part<ShardResult>>> searchHeld(
-      Ask ask, List<SliceId> views, List<PinnedSnapshot<View>> slices) {
+      Ask ask, List<SliceId> views, List<SliceAt<View>> slices) {
     // An Error must fail the future like anything else, or the search is never answered and its
     // slices are never freed (FailedSearchTest).
-    return CompletableFuture.completedFuture(slices.getFirst().spec())
+    return CompletableFuture.completedFuture(slices.getFirst().slice().spec())
         .thenCompose(
             spec -> ask.compile().apply(spec).search(new EngineSearch.Work(ask, slices, views)))
-        .whenComplete((_, _) -> slices.forEach(PinnedSnapshot::release));
+        .whenComplete((_, _) -> slices.forEach(each -> each.slice().release()));
   }
 
   private CompletableFuture<Part<ShardResult>> searchParked(

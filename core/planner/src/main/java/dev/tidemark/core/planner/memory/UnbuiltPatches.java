@@ -22,6 +22,9 @@ public final class UnbuiltPatches {
   /** The last seal in service then. The bytes included those of every seal since. */
   private long through;
 
+  /** How far the tail was flushed then. The bytes included the entries that the seals overtake. */
+  private long flushed;
+
   /** The index settings then. Under others the rows have another size. */
   private Map<String, IndexSettings> indexes = Map.of();
 
@@ -39,15 +42,20 @@ public final class UnbuiltPatches {
       }
     }
     for (Waiting change : collection.backlog().inNext().reversed()) {
-      if (most > 0 && change instanceof Waiting.Seal last && hasEdits(last)) {
+      if (most > 0 && change instanceof Waiting.Seal last && (hasEdits(last) || overtakes(last))) {
         seal = last;
         bytesPerShard = most;
         through = collection.state().current().through();
+        flushed = collection.state().current().tail().flushed();
         indexes = collection.state().spec().indexes();
         return true;
       }
     }
     return false;
+  }
+
+  private boolean overtakes(Waiting.Seal last) {
+    return collection.state().tail().log().lastThrough(last.number()) > 0;
   }
 
   private static boolean hasEdits(Waiting.Seal seal) {
@@ -61,13 +69,14 @@ public final class UnbuiltPatches {
   }
 
   /**
-   * It is 0 once a seal has been served or merged, or the index settings change, after which the
-   * nodes try again.
+   * It is 0 once a seal has been served or merged, or the tail flushed, or the index settings
+   * change, after which the nodes try again.
    */
   @SuppressWarnings("ReferenceEquality") // As above.
   public long bytesPerShard() {
     if (seal != null
         && (through != collection.state().current().through()
+            || flushed != collection.state().current().tail().flushed()
             || !indexes.equals(collection.state().spec().indexes())
             || collection.state().waiting().stream().noneMatch(change -> change == seal))) {
       seal = null;
