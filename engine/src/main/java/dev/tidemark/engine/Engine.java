@@ -3,7 +3,6 @@ package dev.tidemark.engine;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -75,14 +74,6 @@ public interface Engine {
   /** The same engine for compactions, which may choose a format that suits merged rows. */
   default Engine forRewrites() {
     return this;
-  }
-
-  /**
-   * The most that a text adds to the length of a small index. An engine need not say if that is
-   * never over twelve times the text's own.
-   */
-  default long mostIndexBytes(IndexSettings.Text settings, String text) {
-    return 0;
   }
 
   /**

@@ -32,7 +32,7 @@ final class EntryBytes {
       putInt(out, lines.deletes());
       putInt(out, lines.edits());
       putInt(out, lines.patches());
-      putLong(out, lines.excess());
+      putLong(out, lines.charge());
       out.put((byte) (lines.unlimitedRows() ? 1 : 0));
     }
     return out.flip();

@@ -39,32 +39,34 @@ final class PagedLog extends AbstractList<TailEntry> implements WriteLog, Random
       long heapBytes,
       long charge,
       long lineBytes,
-      long valueRows,
+      long patches,
       long rows,
       long edits,
       int longestLine) {
     static final Sums NONE = new Sums(0, 0, 0, 0, 0, 0, 0, 0);
 
     static Sums of(TailEntry entry) {
-      Totals totals = Totals.NONE;
+      long lineBytes = 0;
+      long patches = 0;
       int longest = 0;
       for (ShardLines lines : entry.lines()) {
-        totals = totals.plus(entry, lines);
+        lineBytes += lines.bytes().length;
+        patches += lines.patches();
         longest = Math.max(longest, lines.longest());
       }
       return new Sums(
           1,
           entry.heapBytes(),
-          totals.charge(),
-          totals.lineBytes(),
-          totals.valueRows(),
+          entry.charge(),
+          lineBytes,
+          patches,
           entry.rows(),
           entry.hasEdits() ? 1 : 0,
           longest);
     }
 
     Sums withLongest(int line) {
-      return new Sums(count, heapBytes, charge, lineBytes, valueRows, rows, edits, line);
+      return new Sums(count, heapBytes, charge, lineBytes, patches, rows, edits, line);
     }
 
     Sums plus(int sign, Sums other) {
@@ -73,7 +75,7 @@ final class PagedLog extends AbstractList<TailEntry> implements WriteLog, Random
           heapBytes + sign * other.heapBytes,
           charge + sign * other.charge,
           lineBytes + sign * other.lineBytes,
-          valueRows + sign * other.valueRows,
+          patches + sign * other.patches,
           rows + sign * other.rows,
           edits + sign * other.edits,
           Math.max(longestLine, other.longestLine));
@@ -236,11 +238,13 @@ final class PagedLog extends AbstractList<TailEntry> implements WriteLog, Random
   }
 
   @Override
-  public Totals totalsBetween(long after, long through) {
-    Sums sums =
-        sumsOfFirst(countThrough(Math.max(after, through)))
-            .plus(-1, sumsOfFirst(countThrough(after)));
-    return new Totals(sums.charge(), sums.lineBytes(), sums.valueRows());
+  public long chargeThrough(long change) {
+    return sumsOfFirst(countThrough(change)).charge();
+  }
+
+  @Override
+  public long patches() {
+    return sums().patches();
   }
 
   /** It reads at most half a page. */

@@ -10,7 +10,8 @@ import java.util.Arrays;
  * @param rows all its lines
  * @param edits those with a revision or a condition, and the patches
  * @param patches those from which a copy may have to build a whole row, which no column patch is
- * @param excess how much more than {@link #MOST_PER_BYTE} allows a copy may take for them
+ * @param charge what a copy holds for them, as the node that checked them has worked it out. Those
+ *     that 0.6.0 saved have none, and get the most that any lines can take.
  * @param unlimitedRows whether it has patches, and they apply however long their rows become. Those
  *     that 0.6.0 saved do not.
  */
@@ -22,10 +23,21 @@ public record ShardLines(
     int deletes,
     int edits,
     int patches,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long excess,
+    long charge,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unlimitedRows) {
-  /** Lines are charged this for each byte, until they are built. Most need far less. */
+  /** The heap of this record and of its array's header. */
+  public static final int OBJECT_BYTES = 72;
+
+  /** No buffer holds more for a byte of a line, beside {@link #MOST_PER_LINE}. */
   public static final int MOST_PER_BYTE = 20;
+
+  public static final int MOST_PER_LINE = 200;
+
+  public ShardLines {
+    if (charge == 0) {
+      charge = OBJECT_BYTES + (long) MOST_PER_BYTE * bytes.length + (long) MOST_PER_LINE * rows;
+    }
+  }
 
   public ShardLines(int shard, byte[] bytes, int rows, int deletes, int edits, int patches) {
     this(shard, bytes, rows, deletes, edits, patches, 0, false);

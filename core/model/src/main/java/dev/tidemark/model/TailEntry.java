@@ -11,12 +11,13 @@ import java.util.List;
  * @param age the {@link BuildRules#age} at which it was saved
  * @param stretch the same in two entries only if no seal came between them. A row's earlier write
  *     may be forgotten for a later one only within a stretch, since an edit in that seal needs it.
- * @param patchCharge about what the row takes that one of its patches gives
+ * @param patchCharge 0, except in what 0.6.0 saved. It is read only by the checksums that name that
+ *     release's {@link TailCut}s.
  */
 public record TailEntry(
     long change, long age, long stretch, long patchCharge, List<ShardLines> lines) {
-  /** A copy keeps the lines, and builds their rows and indexes beside them. */
-  public static final int CHARGE_PER_BYTE = 4;
+  /** What a copy holds for an entry beside its {@link ShardLines}. */
+  private static final int ENTRY_BYTES = 120;
 
   /** The heap of the objects around one shard's lines. */
   private static final int HEADER_BYTES = 128;
@@ -30,30 +31,31 @@ public record TailEntry(
     return bytes;
   }
 
-  /** About what a copy usually takes for some of its lines. */
-  public long chargeOf(ShardLines some) {
-    return HEADER_BYTES
-        + (long) CHARGE_PER_BYTE * some.bytes().length
-        + some.excess()
-        + patchCharge * some.patches();
-  }
-
-  /** The same for the lines of some shards. */
+  /** What a copy of some shards holds for it. */
   public long chargeOf(ShardSet shards) {
     long charge = 0;
     for (ShardLines each : lines) {
-      charge += shards.contains(each.shard()) ? chargeOf(each) : 0;
+      charge += shards.contains(each.shard()) ? each.charge() : 0;
+    }
+    return charge == 0 ? 0 : ENTRY_BYTES + charge;
+  }
+
+  /** The same for a whole copy. */
+  public long charge() {
+    long charge = ENTRY_BYTES;
+    for (ShardLines each : lines) {
+      charge += each.charge();
     }
     return charge;
   }
 
-  /** The same for all its lines. */
-  public long charge() {
-    long charge = 0;
+  /** The sum of some shards' {@link ShardLines#patches}. */
+  public int patchesOf(ShardSet shards) {
+    int patches = 0;
     for (ShardLines each : lines) {
-      charge += chargeOf(each);
+      patches += shards.contains(each.shard()) ? each.patches() : 0;
     }
-    return charge;
+    return patches;
   }
 
   public int rows() {

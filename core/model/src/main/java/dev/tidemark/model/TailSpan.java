@@ -14,6 +14,14 @@ public record TailSpan(long flushed, long through) {
     return new TailSpan(flushed, flushed);
   }
 
+  /**
+   * The most lines of overtaken entries that a node builds as one part. A flush may end inside a
+   * part, whose rest is then built again, in half of the node's slot.
+   */
+  public static long partBytes(long budgetBytes) {
+    return Math.min(512 << 10, budgetBytes / 100 / ShardLines.MOST_PER_BYTE);
+  }
+
   /** Whether a seal has overtaken entries that are not flushed yet. */
   public boolean hasEntries() {
     return through > flushed;

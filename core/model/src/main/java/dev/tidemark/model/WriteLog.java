@@ -84,14 +84,17 @@ public interface WriteLog {
   /** Whether it was made from another, which is not empty, by appending alone. */
   boolean continues(WriteLog earlier);
 
-  /** The sums over the entries that {@link #read} would give. */
-  Totals totalsBetween(long after, long through);
-
   /** The sum of the entries' {@link TailEntry#heapBytes}. */
   long heapBytes();
 
   /** The sum of the entries' {@link TailEntry#charge}s. */
   long charge();
+
+  /** The same for the entries up to a change. */
+  long chargeThrough(long change);
+
+  /** The sum of its {@link ShardLines#patches}. */
+  long patches();
 
   long rows();
 
@@ -107,33 +110,4 @@ public interface WriteLog {
    * @param bytes the caller may move its position, but must not write to it
    */
   record Slice(long first, long last, ByteBuffer bytes) {}
-
-  /**
-   * The sums over a run of entries.
-   *
-   * @param charge of their {@link TailEntry#charge}s
-   * @param lineBytes of the lengths of their lines
-   * @param valueRows of their lines that are no deletes
-   */
-  record Totals(long charge, long lineBytes, long valueRows) {
-    public static final Totals NONE = new Totals(0, 0, 0);
-
-    /** With the lines that an entry has for some shards. */
-    public Totals plus(TailEntry entry, ShardSet shards) {
-      Totals sum = this;
-      for (ShardLines lines : entry.lines()) {
-        if (shards.contains(lines.shard())) {
-          sum = sum.plus(entry, lines);
-        }
-      }
-      return sum;
-    }
-
-    public Totals plus(TailEntry entry, ShardLines lines) {
-      return new Totals(
-          charge + entry.chargeOf(lines),
-          lineBytes + lines.bytes().length,
-          valueRows + lines.rows() - lines.deletes());
-    }
-  }
 }

@@ -58,8 +58,8 @@ class WriteLogTest {
               all.stream().filter(it -> it.change() > after && it.change() <= through).toList());
       assertThat(entries.trim(after).freeze(through).readAll())
           .isEqualTo(entries.read(after, through));
-      assertThat(entries.totalsBetween(after, through).charge())
-          .isEqualTo(entries.read(after, through).stream().mapToLong(TailEntry::charge).sum());
+      assertThat(entries.chargeThrough(through))
+          .isEqualTo(entries.read(0, through).stream().mapToLong(TailEntry::charge).sum());
     }
   }
 
@@ -98,7 +98,7 @@ class WriteLogTest {
                                 it.deletes(),
                                 it.edits(),
                                 it.patches(),
-                                entry.chargeOf(it),
+                                it.charge(),
                                 it.unlimitedRows())))
         .toList();
   }
@@ -159,7 +159,7 @@ class WriteLogTest {
       assertThat(log.countThrough(through)).isEqualTo(front.size());
       assertThat(log.lastThrough(through))
           .isEqualTo(front.isEmpty() ? 0 : front.getLast().change());
-      assertThat(log.totalsBetween(after, through).charge())
+      assertThat(log.chargeThrough(through) - log.chargeThrough(after))
           .isEqualTo(range.stream().mapToLong(TailEntry::charge).sum());
       WriteLog copy = WriteLog.empty();
       for (WriteLog.Slice slice : log.readBytes(after, through)) {

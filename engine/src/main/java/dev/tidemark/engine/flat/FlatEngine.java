@@ -20,7 +20,6 @@ import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.FieldType;
-import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.LayerPieces;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -53,11 +52,6 @@ public final class FlatEngine implements Engine {
   @Override
   public Engine forRewrites() {
     return new FlatEngine(cache, true);
-  }
-
-  @Override
-  public long mostIndexBytes(IndexSettings.Text settings, String text) {
-    return TextIndexWriter.mostBytes(settings.fullName(), text);
   }
 
   @Override

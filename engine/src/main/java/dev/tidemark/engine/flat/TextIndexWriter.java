@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +38,6 @@ final class TextIndexWriter {
 
   /** All of an old index is read, which pays only if at least one in this many rows is taken. */
   private static final int LEAST_COPIED_SHARE = 8;
-
-  /** Beside its text: its head, its bucket, its place and one row. */
-  private static final long BYTES_PER_TERM = TextIndex.TEXT_AT + 2 * Integer.BYTES + Short.BYTES;
 
   private static final long RUN_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -72,18 +68,6 @@ final class TextIndexWriter {
   TextIndexWriter withRunsOf(long heapBytes) {
     runHeapBytes = heapBytes;
     return this;
-  }
-
-  /** What a text adds to an index without guides, if no term of it is there yet or comes twice. */
-  static long mostBytes(String analyzer, String text) {
-    var bytes = new long[1];
-    Analysis.named(analyzer)
-        .split(
-            text,
-            (term, _, _, _) ->
-                bytes[0] +=
-                    BYTES_PER_TERM + UnicodeUtil.calcUTF16toUTF8Length(term, 0, term.length()));
-    return bytes[0];
   }
 
   /**

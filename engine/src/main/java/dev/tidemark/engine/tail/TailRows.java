@@ -2,7 +2,6 @@ package dev.tidemark.engine.tail;
 
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
-import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.RowMark;
@@ -13,7 +12,6 @@ import dev.tidemark.engine.history.LayerSizes;
 import dev.tidemark.engine.history.WriteStep;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.TailEntry;
 import java.io.ByteArrayOutputStream;
@@ -23,7 +21,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
-import org.apache.lucene.util.UnicodeUtil;
 
 /** Turns a small write into the lines of a tail entry, and entries into the rows of a segment. */
 public final class TailRows {
@@ -41,12 +38,6 @@ public final class TailRows {
     }
   }
 
-  /** Of a line's charge for each byte, this much is for keeping it and storing a text. */
-  private static final int STORED_TEXT_PER_BYTE = 3;
-
-  /** The same for any other value, with its column or index. */
-  private static final int OTHER_PER_BYTE = 12;
-
   private TailRows() {}
 
   /** Checks a body of JSON Lines as a seal's builder would, and parts its lines by shard. */
@@ -61,37 +52,11 @@ public final class TailRows {
               int shard = ShardHash.shard(row.id().getBytes(StandardCharsets.UTF_8), spec.shards());
               byShard
                   .computeIfAbsent(shard, _ -> new Gathered(end - start + 1))
-                  .add(row, body, start, end, excessOf(engine, spec, row, end - start));
+                  .add(row, body, start, end);
             });
     var lines = new ArrayList<ShardLines>(byShard.size());
     byShard.forEach((shard, its) -> lines.add(its.of(shard)));
     return lines;
-  }
-
-  /**
-   * What a line's text indexes can take beyond its charge, which is usually less than nothing.
-   * Short codes have several terms each and took thirty times their length, so writes of them were
-   * acknowledged and never fitted ({@code TailChargesTest}).
-   */
-  private static long excessOf(Engine engine, CollectionSpec spec, Row row, int lineBytes) {
-    long indexed = 0;
-    long textBytes = 0;
-    for (byte each : row.values().shape()) {
-      int place = RowFields.placeOf(each);
-      if (spec.indexes().get(spec.fields().get(place).name()) instanceof IndexSettings.Text index) {
-        for (Object item : RowFields.itemsOf(row.values().at(place))) {
-          if (item instanceof String text) {
-            indexed += engine.mostIndexBytes(index, text);
-            textBytes += UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length());
-          }
-        }
-      }
-    }
-    // A small object is charged a quarter more for its readers, and a patched row is kept twice.
-    return (indexed + indexed / 4) * (row.edit().readsRow() ? 2 : 1)
-        + STORED_TEXT_PER_BYTE * textBytes
-        + OTHER_PER_BYTE * (lineBytes - textBytes)
-        - (long) ShardLines.MOST_PER_BYTE * lineBytes;
   }
 
   private static final class Gathered {
@@ -100,15 +65,15 @@ public final class TailRows {
     private int deletes;
     private int edits;
     private int patches;
-    private long excess;
+    private long charge = ShardLines.OBJECT_BYTES;
     private boolean anyPatch;
 
     Gathered(int expectedBytes) {
       bytes = new ByteArrayOutputStream(expectedBytes);
     }
 
-    void add(Row row, byte[] body, int start, int end, long itsExcess) {
-      excess += itsExcess;
+    void add(Row row, byte[] body, int start, int end) {
+      charge += LineCharge.of(row, end - start + 1);
       bytes.write(body, start, end - start);
       bytes.write('\n');
       rows++;
@@ -120,7 +85,7 @@ public final class TailRows {
 
     ShardLines of(int shard) {
       return new ShardLines(
-          shard, bytes.toByteArray(), rows, deletes, edits, patches, Math.max(0, excess), anyPatch);
+          shard, bytes.toByteArray(), rows, deletes, edits, patches, charge, anyPatch);
     }
   }
 

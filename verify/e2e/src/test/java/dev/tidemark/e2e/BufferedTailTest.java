@@ -82,7 +82,8 @@ class BufferedTailTest {
       }
     }
     Eventually.holds(
-        () -> assertThat(http.get(PATH).ok().path("rows").asInt()).isEqualTo(FILLERS + items.size()));
+        () ->
+            assertThat(http.get(PATH).ok().path("rows").asInt()).isEqualTo(FILLERS + items.size()));
   }
 
   private void read() {
@@ -95,7 +96,8 @@ class BufferedTailTest {
   private void readPins() {
     for (Pin pin : pins) {
       int most = pin.rest.size() - 1;
-      JsonNode page = search("\"pin\": true, \"limit\": %d, \"cursor\": %s".formatted(most, pin.cursor));
+      JsonNode page =
+          search("\"pin\": true, \"limit\": %d, \"cursor\": %s".formatted(most, pin.cursor));
       assertThat(pin.rest).containsAllEntriesOf(itemsOf(page));
       assertThat(page.path("hits").size()).isEqualTo(most);
     }
@@ -113,7 +115,8 @@ class BufferedTailTest {
     }
     Item drawn = draw();
     if (had != null) {
-      items.put(id, kind == 1 ? new Item(had.title, drawn.price) : new Item(drawn.title, had.price));
+      items.put(
+          id, kind == 1 ? new Item(had.title, drawn.price) : new Item(drawn.title, had.price));
     }
     String value = kind == 1 ? "\"price\": " + drawn.price : "\"title\": \"" + drawn.title + "\"";
     return "{\"id\": \"%s\", \"_patch\": true, %s}\n".formatted(id, value);

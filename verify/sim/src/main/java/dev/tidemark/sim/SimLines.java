@@ -36,12 +36,19 @@ final class SimLines {
                     count(its, _ -> true),
                     count(its, Row::delete),
                     count(its, row -> row.mark() == Row.Mark.EDIT),
-                    count(its, row -> row.kind() == Row.Kind.PATCH))));
+                    count(its, row -> row.kind() == Row.Kind.PATCH),
+                    ShardLines.OBJECT_BYTES + its.stream().mapToLong(SimLines::chargeOf).sum(),
+                    false)));
     return lines;
   }
 
   private static int count(List<Row> rows, Predicate<Row> test) {
     return rows.stream().filter(test).mapToInt(Row::count).sum();
+  }
+
+  /** As with the real engine, a buffered row takes about half as much again as a stored one. */
+  private static long chargeOf(Row row) {
+    return row.bytes() * 3 / 2 + 100L * row.count();
   }
 
   private static int lengthOf(Row row) {

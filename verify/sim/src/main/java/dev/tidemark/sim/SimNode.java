@@ -15,7 +15,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceRows;
-import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.CollectionSpec;
@@ -24,6 +23,7 @@ import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteLog;
 import dev.tidemark.sim.SimEngine.View;
@@ -277,7 +277,7 @@ final class SimNode extends Peer {
     @Override
     public void open(PinnedSnapshot<View> slice) {
       List<TailEntry> entries = slice.entries();
-      long partBytes = TailSizes.partBytes(info.budgetBytes());
+      long partBytes = TailSpan.partBytes(info.budgetBytes());
       // It joins all into one part for as long as they make a small one.
       boolean joins = !slice.isCramped() && WriteLog.of(entries).heapBytes() <= partBytes;
       List<Piece> kept = joins ? List.of() : reusable(slice, entries);

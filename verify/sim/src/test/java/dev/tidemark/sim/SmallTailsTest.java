@@ -16,7 +16,7 @@ class SmallTailsTest extends Script {
 
   @Test
   void tailsThatAreLargeOnlyTogetherAreFlushed() {
-    fill(333_000); // Each has room for a tail of 12 KB.
+    fill(307_000); // Each has room for a buffer, and for 12 KB in it.
     put(30 * SHOPS);
 
     writes.forEach(this::saved);

@@ -48,9 +48,9 @@ class TailMergeTest extends Script {
   void writersWaitForSlowFlushesAndLeaveTheHeadroomAlone() {
     put(1_000, 5);
     sim.workers.forEach(worker -> worker.bytesPerSecond = 100_000);
-    put(3_000, 1);
+    put(6_000, 1);
 
-    assertThat(writes.subList(0, 3_900)).as("some wait").anyMatch(write -> !write.ended());
+    assertThat(writes.subList(0, 6_900)).as("some wait").anyMatch(write -> !write.ended());
     until(3 * SECOND, "every write to end", () -> writes.stream().allMatch(Client.Write::ended));
 
     assertThat(writes)
@@ -86,6 +86,7 @@ class TailMergeTest extends Script {
 
   @Test
   void mergesKeepEveryAnswerRightBesideSealsAndFaults() {
+    collection("more", 10, 2, MB / 6); // Tails are then cramped before a seal has them flushed.
     for (int count = 1; count <= 3_000; count++) {
       sim.client.appends = !sim.dice.chance(0.02);
       long revision = sim.dice.chance(0.2) ? count + sim.dice.between(0, 500) : 0;

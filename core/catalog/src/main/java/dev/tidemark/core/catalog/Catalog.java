@@ -217,9 +217,8 @@ public final class Catalog {
       case CatalogRecord.Appended r -> edit(r, edit -> append(edit, r));
       case CatalogRecord.CeilingSet r -> edit(r, edit -> edit.cap(r.length(), r.version()));
       case CatalogRecord.CeilingLifted r -> edit(r, CollectionEdit::uncap);
-      case CatalogRecord.TailPromoted _ ->
+      case CatalogRecord.TailPromoted _, CatalogRecord.TailMeasured _ ->
           throw new IllegalArgumentException("only the upgrader reads " + record);
-      case CatalogRecord.TailMeasured r -> edit(r, edit -> edit.measureTail(r.measure()));
       case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));
       case CatalogRecord.BackedUp r -> edit(r, edit -> edit.backedUp(r.latest()));
       case CatalogRecord.RewriteOrdered r -> edit(r, CollectionEdit::orderRewrite);

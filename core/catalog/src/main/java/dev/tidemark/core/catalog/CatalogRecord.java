@@ -208,6 +208,8 @@ public sealed interface CatalogRecord {
   /**
    * Saves a small write under the next number: as a {@link TailEntry}. Releases up to 0.6.0 also
    * logged it for a draft, as a waiting seal of lines.
+   *
+   * @param patchCharge as in {@link TailEntry}
    */
   record Appended(
       String collection,
@@ -232,9 +234,7 @@ public sealed interface CatalogRecord {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Copy> leaders)
       implements OfTail {}
 
-  /**
-   * Says what a node took for a tail, so that a planner that has heard from none counts the same.
-   */
+  /** What a node of 0.6.0 took for a tail. Only the upgrader reads it. */
   record TailMeasured(String collection, Tail.Measure measure) implements OfTail {}
 
   /** One of the writes that a change saves. */

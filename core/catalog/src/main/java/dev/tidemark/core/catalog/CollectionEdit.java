@@ -244,7 +244,7 @@ public final class CollectionEdit {
     tail = tail.promoted(length, ++lastVersion);
   }
 
-  void measureTail(Tail.Measure measure) {
+  public void measureTail(Tail.Measure measure) {
     tail = tail.with(measure);
   }
 

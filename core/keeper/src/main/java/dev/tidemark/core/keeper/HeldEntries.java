@@ -182,16 +182,6 @@ final class HeldEntries {
     return run == null ? List.of() : run.between(after, through);
   }
 
-  /** What such entries take up to a length, with their buffer. */
-  long chargeOf(PinnedSnapshot<?> base, long length) {
-    EntryRun run = runFor(base);
-    long start = base.version.tail().through();
-    return run == null
-        ? 0
-        : run.chargeThrough(length, start)
-            - run.chargeThrough(base.version.tail().flushed(), start);
-  }
-
   private @Nullable EntryRun runFor(PinnedSnapshot<?> base) {
     EntryRun best = null;
     for (EntryRun run : runs) {

@@ -4,7 +4,6 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
-import dev.tidemark.model.Piece;
 import dev.tidemark.model.TailEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -272,18 +271,13 @@ final class TailBuffer<S> {
       countIsDue = false;
       SliceAt<S> longest = Objects.requireNonNull(at(now.readable));
       boolean hasEntries = now.readable >= now.first;
-      long bytes = tail.entries.chargeOf(base, now.readable);
-      for (Piece piece : base.patched) {
-        bytes += piece.id() >= 0 ? piece.content().charge() : 0;
-      }
       news.add(
           new TailProgress.Built(
               hasEntries
                   ? tail.io.count(longest)
                   : new SliceRows(base.id(), base.liveRows, base.ignored),
               hasEntries ? longest.length() : base.leastLength,
-              now.readable,
-              bytes));
+              now.readable));
     }
   }
 }

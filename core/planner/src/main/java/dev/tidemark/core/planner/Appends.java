@@ -47,18 +47,13 @@ record Appends(
     Submissions.requireMatchedInEdition(state, call.write());
     planner.heap().admitSources(state, List.of(call.write()));
     HeldWrites.requireNoStalledSwitch(runtime);
-    boolean patches = false;
     long bytes = 0;
     for (ShardLines lines : call.lines()) {
-      patches |= lines.patches() > 0;
       bytes += lines.bytes().length;
     }
-    var entry =
-        new TailEntry(0, 0, 0, patches ? runtime.footprint().patchCharge() : 0, call.lines());
+    var entry = new TailEntry(0, 0, 0, 0, call.lines());
     credit.spend(runtime, call, entry);
-    runtime
-        .replicas()
-        .record(CallRules.appended(runtime.state().spec(), call, entry.patchCharge()));
+    runtime.replicas().record(CallRules.appended(runtime.state().spec(), call));
     runtime.jobs().flushes().appended();
     feeding.appended(runtime.replicas());
     drafts.feed().appended(runtime, call.write().byFilter());

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.collection.ChangesSinceFork;
-import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
@@ -17,7 +14,6 @@ import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardLines;
-import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.Map;
@@ -78,47 +74,11 @@ class AppendsTest {
   }
 
   @Test
-  void patchesAreChargedForTheLargeRowsOfTheTail() {
-    appendLargeRows();
-    rig.call(append(spec(), new ShardLines(0, new byte[50], 1, 0, 1, 1)));
-
-    assertThat(rig.state("shop").tail().entries().getLast().charge()).isGreaterThan(200_000);
-  }
-
-  @Test
-  void newIndexSettingsNeedRoomToBuildTheTailAgain() {
-    appendLargeRows();
-
-    assertThat(refusal(new Call.SetIndex("shop", "title", new IndexSettings.Text("english"))))
-        .isEqualTo(ErrorCode.NO_ROOM);
-  }
-
-  @Test
-  void entriesThatNoNodeHasMeasuredKeepTheirRoomFromOtherWrites() {
+  void entriesKeepTheirRoomFromOtherWrites() {
     appendLargeRows();
     rig.create("other", 1, 1);
 
     assertThat(refusal(rig.submit("other", rig.seal("other", 24 * Rig.MB))))
-        .isEqualTo(ErrorCode.NO_ROOM);
-  }
-
-  @Test
-  void whatOneShardsLinesTookSaysNothingOfAnothers() {
-    rig.create("split", 2, 1);
-    rig.create("other", 1, 1);
-    CollectionSpec split = rig.state("split").spec();
-    for (int count = 0; count < LARGE_ROWS; count++) {
-      rig.call(append(split, row(120_000)));
-    }
-    long last = rig.call(append(split, new ShardLines(1, new byte[100], 1, 0, 0, 0))).change();
-    var cheap =
-        new CatalogRecord.TailMeasured("split", new Tail.Measure(ShardSet.of(1), last, 0.25));
-    rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(cheap)));
-
-    var next = new Rig(rig.log);
-    next.addNodes(1, 32 * Rig.MB);
-    Call.Submit large = next.submit("other", next.seal("other", 12 * Rig.MB));
-    assertThat(catchThrowableOfType(TidemarkException.class, () -> next.call(large)).code())
         .isEqualTo(ErrorCode.NO_ROOM);
   }
 

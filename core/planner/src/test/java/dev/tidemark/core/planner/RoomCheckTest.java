@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
 import dev.tidemark.core.catalog.calls.CallRules;
-import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
@@ -228,34 +227,6 @@ class RoomCheckTest {
         .hasMessageContaining("checked for another definition");
     rig.call(Call.Append.of(rig.state("codes").spec(), write(false), lines));
     assertThat(rig.state("codes").tail().entries()).hasSize(1);
-  }
-
-  /** One long word has one term until it is cut at every digit. */
-  @Test
-  void aNewAnalyzerNeedsRoomForTheMostThatItCouldMakeOfTheTail() {
-    var fields = List.of(Field.of("t", FieldType.TEXT));
-    Map<String, IndexSettings> indexes = Map.of("t", IndexSettings.Text.named("whitespace"));
-    rig.call(new Call.Create(new CollectionSpec("codes", 0, 1, 1, fields, indexes), 0));
-    var lines = List.of(new ShardLines(0, new byte[100_000], 1, 0, 0, 0));
-    for (int each = 0; each < 50; each++) {
-      rig.call(Call.Append.of(rig.state("codes").spec(), write(false), lines));
-    }
-    Tail tail = rig.state("codes").tail();
-    double twiceTheLines = 2.0 * tail.log().heapBytes() / tail.log().charge();
-    var built = new Tail.Measure(ShardSet.of(0), tail.entries().getLast().change(), twiceTheLines);
-    Rig next = leadAfter(new CatalogRecord.TailMeasured("codes", built));
-    next.files = rig.files;
-    next.write("other", 17 * MB);
-    var folded = new Call.SetIndex("codes", "t", IndexSettings.Text.named("folded"));
-
-    assertThatThrownBy(() -> next.call(folded)).hasMessageContaining("may lack room to index");
-
-    next.call(new Call.Drop("other"));
-    next.nodes.get("n1").neverOpensNextOf.add("codes");
-    next.call(folded);
-    assertThatThrownBy(() -> next.write("shop", 42 * MB))
-        .as("a write that would take that room")
-        .hasMessageContaining("lacks");
   }
 
   @Test

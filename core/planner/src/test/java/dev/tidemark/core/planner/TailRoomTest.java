@@ -12,8 +12,6 @@ import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.Field;
-import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
@@ -70,7 +68,7 @@ class TailRoomTest {
     fillTo(95);
     FakeNode node = rig.nodes.get("n1");
     node.pinnedLineBytes =
-        500 * MB - rig.status("shop").bytes() - rig.status("other").bytes() - 70_000;
+        500 * MB - rig.status("shop").bytes() - rig.status("other").bytes() - 85_000;
     rig.report(node);
     CollectionSpec spec = rig.state("shop").spec();
     var lines = new ShardLines(0, new byte[1_000], 1, 0, 0, 0);
@@ -127,16 +125,6 @@ class TailRoomTest {
       }
       seal(1, 100_000);
     }
-  }
-
-  @Test
-  void aNewFieldChangesATailsChargeAtOnce() {
-    rig.call(append(rig.state("shop").spec(), new ShardLines(0, new byte[100], 2, 0, 0, 0)));
-    long before = rig.status("shop").bytes();
-
-    rig.call(new Call.AddField("shop", Field.of("price", FieldType.LONG), null));
-
-    assertThat(rig.status("shop").bytes()).isGreaterThan(before);
   }
 
   /** Fake nodes hold no tails, so the entry is put in service in the log, for the next planner. */

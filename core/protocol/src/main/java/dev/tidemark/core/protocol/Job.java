@@ -141,7 +141,6 @@ public sealed interface Job {
 
     /**
      * The job for fewer of its entries, if all of them have come to more than half a node's slot.
-     * See {@link TailSizes}.
      */
     public Optional<Flush> shortened(long charge) {
       long most = rules.maxSegmentBytes() / 2;

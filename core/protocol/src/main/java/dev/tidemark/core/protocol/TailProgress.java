@@ -15,10 +15,8 @@ public record TailProgress(
   /**
    * A slice with a part of the tail. It is the same at every length from {@code length} to {@code
    * reach}.
-   *
-   * @param bytes what that part takes, as lines and as all that was built from them
    */
-  public record Built(SliceRows rows, long length, long reach, long bytes) {
+  public record Built(SliceRows rows, long length, long reach) {
     public boolean isAt(long other) {
       return length <= other && other <= reach;
     }

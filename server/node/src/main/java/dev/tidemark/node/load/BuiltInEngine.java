@@ -4,7 +4,6 @@ import dev.tidemark.core.keeper.Append;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.protocol.ReplicaReport;
-import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
@@ -15,6 +14,7 @@ import dev.tidemark.engine.tail.TailParts;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.node.load.ObjectMemory.Held;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +58,7 @@ final class BuiltInEngine implements ServingEngine {
   private final long partBytes;
 
   BuiltInEngine(Engine engine, long budgetBytes) throws IOException {
-    this.partBytes = TailSizes.partBytes(budgetBytes);
+    this.partBytes = TailSpan.partBytes(budgetBytes);
     this.engine = engine;
     this.memory = ObjectMemory.ofThisProcess(engine);
   }

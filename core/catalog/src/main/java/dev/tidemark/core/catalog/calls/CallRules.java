@@ -422,13 +422,12 @@ public final class CallRules {
   }
 
   /** The same for a small write. */
-  public static CatalogRecord.Appended appended(
-      CollectionSpec spec, Call.Append call, long patchCharge) {
+  public static CatalogRecord.Appended appended(CollectionSpec spec, Call.Append call) {
     Call.Write write = call.write();
     return new CatalogRecord.Appended(
         spec.name(),
         call.lines(),
-        patchCharge,
+        0,
         recorded(spec, write),
         write.source() == null ? Map.of() : Sources.of(List.of(write)));
   }

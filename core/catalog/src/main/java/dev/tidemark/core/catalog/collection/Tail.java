@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * @param entries the stored form of its {@link #log}, which only the codec reads
  * @param length the number of the last entry that has been released, flushed since or not
  * @param version the number that was given out with that length, or with a base beneath it
- * @param measured the last report of each set of shards that a node has built, newest first
+ * @param measured what nodes of 0.6.0 took for its entries, newest first. It is read only by the
+ *     digest of that release's logs, and goes with those entries.
  * @param uncapped false while {@code length} is a ceiling
  */
 public record Tail(

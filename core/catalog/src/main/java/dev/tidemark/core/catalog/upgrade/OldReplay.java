@@ -136,6 +136,8 @@ record OldReplay(Catalog catalog, int format) {
     switch (record) {
       case CatalogRecord.TailPromoted r ->
           edit(r.collection(), edit -> edit.promoteTail(r.length(), r.leaders()));
+      case CatalogRecord.TailMeasured r ->
+          edit(r.collection(), edit -> edit.measureTail(r.measure()));
       case CatalogRecord.Staged r when r.withStranded() -> {
         catalog.replay(r);
         addStranded(r.name());

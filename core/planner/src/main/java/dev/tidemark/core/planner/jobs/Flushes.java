@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.FlushRules;
 import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.catalog.collection.Tail;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;
@@ -69,6 +70,7 @@ public final class Flushes {
   private final Compaction compaction;
   private final Footprint footprint;
   private final Ledgers ledgers;
+  private final FlushSize size;
 
   /** When the oldest entry was saved that no flush has taken, and when the newest was. */
   private long oldestAt;
@@ -92,11 +94,6 @@ public final class Flushes {
 
   private long flowingUntil;
 
-  /** The entries of the last flush, and about how many bytes of lines its worker found to fit. */
-  private List<TailEntry> offered = List.of();
-
-  private long fittingBytes = Tail.JOB_BYTES;
-
   public Flushes(
       PlannerState planner,
       ReplicaSet collection,
@@ -108,6 +105,7 @@ public final class Flushes {
     this.compaction = compaction;
     this.footprint = footprint;
     this.ledgers = ledgers;
+    size = new FlushSize(collection, footprint, ledgers);
     flushed = collection.state().current().tail().flushed();
     oldestAt = collection.state().tail().isEmpty() ? NONE : collection.now();
     inherited = oldestAt != NONE && !collection.state().isAsleep();
@@ -139,8 +137,8 @@ public final class Flushes {
       flushed = state.current().tail().flushed();
       flowingUntil = collection.now() + Timing.STALL_MS;
       noteProgress();
-      learnWhatFits();
     }
+    size.review();
     if (state.tail().isEmpty() && state.checkpoints().isEmpty() && state.opening() == null) {
       return List.of();
     }
@@ -152,9 +150,7 @@ public final class Flushes {
       List<TailEntry> due = dueEntries();
       if (!due.isEmpty()) {
         BuildRules rules = compaction.rules();
-        long bytes = Math.min(fittingBytes, maxBytes(rules.maxSegmentBytes()));
-        List<TailEntry> entries =
-            state.tail().log().heapBytes() <= bytes ? due : TailEntry.firstOf(due, bytes);
+        List<TailEntry> entries = size.firstOf(due, rules.maxSegmentBytes());
         jobs.add(
             new Job.Flush(
                 rules, entries, null, mayMerge ? mergeFor(rules, entries, running) : null));
@@ -185,16 +181,6 @@ public final class Flushes {
 
   private void noteProgress() {
     collection.replicas().forEach(replica -> ledgers.of(replica.node()).flushGoesOn());
-  }
-
-  /** A worker builds all that it is offered before it takes fewer, so the rest is wasted work. */
-  private void learnWhatFits() {
-    int taken = TailEntry.countThrough(offered, flushed);
-    fittingBytes =
-        taken > 0 && taken < offered.size()
-            ? WriteLog.of(offered.subList(0, taken)).heapBytes()
-            : Math.min(Tail.JOB_BYTES, fittingBytes + fittingBytes / 4);
-    offered = List.of();
   }
 
   private static boolean runs(List<Job> running, boolean ofCut) {
@@ -246,7 +232,14 @@ public final class Flushes {
         || collection.now() - oldestAt >= MAX_AGE_MS
         || first
             <= Math.max(wanted, Math.max(state.counters().orderedAt(), state.current().through()))
+        || holdsUpSeal(first)
         || (quietMs >= pauseMs() && matters());
+  }
+
+  /** A seal that is not in next may lack the room to build the entries before it. */
+  private boolean holdsUpSeal(long first) {
+    List<Waiting.Seal> seals = collection.backlog().seals();
+    return !seals.isEmpty() && first < seals.getFirst().number();
   }
 
   private long pauseMs() {
@@ -263,7 +256,7 @@ public final class Flushes {
 
   /** Whether the tail is too small to be flushed for its share of any room. */
   public boolean isSmall() {
-    return collection.state().tail().log().charge() < Ledger.SIZABLE_TAIL_BYTES;
+    return footprint.tail().of(collection.allShards()) < Ledger.SIZABLE_TAIL_BYTES;
   }
 
   /** Says quickly whether the tail has grown enough to be flushed. */
@@ -279,7 +272,7 @@ public final class Flushes {
     long room = planner.settings().tailBytes();
     return cramped
         || entries.rows() >= MAX_ROWS
-        || entries.charge() >= 2 * maxBytes(compaction.maxSegmentBytes())
+        || entries.charge() >= 2 * FlushSize.maxBytes(compaction.maxSegmentBytes())
         || (taken > room / 4 && entries.heapBytes() > 2 * (room - taken) / tails);
   }
 
@@ -341,17 +334,11 @@ public final class Flushes {
     return isDue() || matters() || collection.state().cuts().findAny().isPresent();
   }
 
-  /** Usual lines then fit half of a node's slot. A worker takes fewer if these do not. */
-  private static long maxBytes(long maxSegmentBytes) {
-    return Math.min(maxSegmentBytes / 4, Tail.JOB_BYTES);
-  }
-
   void started(Job job) {
     if (job instanceof Job.Flush flush && flush.cut() == null) {
-      if (offered.isEmpty()) {
+      if (size.offer(flush.entries())) {
         noteProgress();
       }
-      offered = flush.entries();
       cramped = false;
       inherited = false;
       begunAt = collection.now();

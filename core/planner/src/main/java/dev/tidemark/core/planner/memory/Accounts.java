@@ -10,6 +10,7 @@ import dev.tidemark.model.ShardSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps one collection's shares in its nodes' ledgers. Each is worked out afresh from the state.
@@ -60,6 +61,12 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
     List<Waiting> replacements = reservations.reservedReplacements();
     List<Waiting.Seal> ahead = reservations.reservedSeals();
     KeptShards keptShards = KeptShards.of(collection);
+    List<Waiting> loading =
+        collection.state().tail().isEmpty()
+            ? List.of()
+            : Stream.of(collection.backlog().inNext(), replacements, ahead)
+                .<Waiting>flatMap(List::stream)
+                .toList();
     boolean anyPatched = false;
     for (ReplicaState each : collection.replicas()) {
       anyPatched |= Footprint.patched(each) > 0;
@@ -68,9 +75,23 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       ShardSet active = replica.activeShards();
       ShardSet kept = keptShards.on(replica);
       long patched = anyPatched ? footprint.patched(replica, active) : 0;
+      long toBuild = 0;
+      long toStore = 0;
+      long rebuilt = 0;
+      for (Waiting change : loading) {
+        long bytes = footprint.toBuild(change, active);
+        toBuild += bytes;
+        toStore += change.flushesTail() ? bytes : 0;
+        rebuilt += footprint.rebuilt(change, replica);
+      }
       long steady =
-          footprint.steady(active, ahead, replacements) + (active.isEmpty() ? 0 : patched);
-      long patchRoom = kept.isEmpty() ? 0 : footprint.patchRoom(patched, kept);
+          footprint.steady(active, ahead, replacements)
+              + (active.isEmpty() ? 0 : patched)
+              + toBuild;
+      long patchRoom =
+          kept.isEmpty()
+              ? 0
+              : footprint.patchRoom(patched, kept) + roomToFlush(replica, kept) + toBuild + toStore;
       long saved =
           kept.isEmpty()
               ? 0
@@ -80,12 +101,10 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       for (Waiting change : replacements) {
         growth += Math.max(0, footprint.growth(change, kept));
       }
-      long rebuilt =
-          rebuilt(replacements, replica) + rebuilt(collection.backlog().inNext(), replica);
       action.accept(
           replica,
           new Share(
-              replica.held().bytes() + patched + footprint.tail().of(active) + rebuilt,
+              replica.held().bytes() + patched + footprint.tail().of(active) + toBuild + rebuilt,
               replica.held().replacementBytes() + rebuilt,
               steady,
               kept.isEmpty() ? steady : 0,
@@ -98,12 +117,10 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
     }
   }
 
-  private long rebuilt(List<Waiting> changes, ReplicaState replica) {
-    long bytes = 0;
-    for (Waiting change : changes) {
-      bytes += reservations.footprint().tail().rebuilt(change, replica);
-    }
-    return bytes;
+  private long roomToFlush(ReplicaState replica, ShardSet kept) {
+    Footprint footprint = reservations.footprint();
+    return footprint.roomToFlush(
+        footprint.tail().mostPatches(kept), kept, ledgers.of(replica.node()));
   }
 
   /** What waits for room that will not come by itself: inactive copies, and the seals' backlog. */

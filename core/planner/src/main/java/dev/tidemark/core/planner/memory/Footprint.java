@@ -3,11 +3,9 @@ package dev.tidemark.core.planner.memory;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.SavedRows;
 import dev.tidemark.core.catalog.collection.Waiting;
-import dev.tidemark.core.planner.state.Backlog;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
-import dev.tidemark.core.protocol.TailSizes;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ColumnPatches;
@@ -19,8 +17,11 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.LargeRows;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardLines;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TailEntry;
+import dev.tidemark.model.TailSpan;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,9 +62,6 @@ public final class Footprint {
   /** Another analyzer can multiply an index by about this much. */
   private static final int REBUILT_GROWTH = 10;
 
-  /** The same for a tail's whole charge, of which its indexes are about a third. */
-  private static final int TAIL_REBUILT = 4;
-
   /**
    * A patched row is kept twice: as its node built it, and for the compaction that stores it, which
    * is one step however many rows it has. With no room for that, a node that patches had filled
@@ -78,11 +76,6 @@ public final class Footprint {
   private final Map<ShardSet, Weight> weights = new HashMap<>();
 
   private final TailCharge tail;
-
-  /** A {@link #patchCharge}, with what it was worked out from. */
-  private record PatchCharge(Version newest, Backlog backlog, CollectionSpec spec, long bytes) {}
-
-  private @Nullable PatchCharge patchCharge;
 
   /** The segments with patches in the version of that number. */
   private List<Content> storedPatches = List.of();
@@ -102,23 +95,94 @@ public final class Footprint {
     return tail;
   }
 
-  /** The room for the row that one more patch may give. */
-  @SuppressWarnings("ReferenceEquality") // Each write asks, and these are seldom replaced.
-  public long patchCharge() {
-    CollectionState state = collection.state();
-    if (patchCharge == null
-        || patchCharge.newest() != state.newest()
-        || patchCharge.backlog() != collection.backlog()
-        || patchCharge.spec() != state.spec()) {
-      long bytes = PATCHED_COPIES * patchedRows(1, collection.allShards(), state.spec().indexes());
-      patchCharge = new PatchCharge(state.newest(), collection.backlog(), state.spec(), bytes);
-    }
-    return Math.max(patchCharge.bytes(), PATCHED_COPIES * patchedInTail(1));
+  /** About the most that so many patches give as whole rows, wherever those rows are now. */
+  long wholeRows(double count, ShardSet placed) {
+    return wholeRows(count, placed, collection.state().newestSpec().indexes());
   }
 
-  /** What so many patches give if they meet the tail's longest lines, with their indexes. */
-  private long patchedInTail(double count) {
-    return TailSizes.MOST_PER_BYTE * collection.state().tail().log().bytesOfLongest(count);
+  private long wholeRows(double count, ShardSet placed, Map<String, IndexSettings> wanted) {
+    if (count == 0) {
+      return 0;
+    }
+    long longest = ShardLines.MOST_PER_BYTE * collection.state().tail().log().bytesOfLongest(count);
+    return Math.max(
+        patchedRows(count, placed, wanted),
+        Math.min(longest, TailCharge.BUILT_PER_CHARGE * tail.of(placed)));
+  }
+
+  /** How many of so many patches a flush may take, if the stored rows that they meet get a room. */
+  public long patchesThatFit(long patches, long room) {
+    Map<String, IndexSettings> indexes = collection.state().newestSpec().indexes();
+    long fitting = 0;
+    for (long tooMany = patches + 1; tooMany - fitting > 1; ) {
+      long tried = tooMany > patches ? patches : (fitting + tooMany) / 2;
+      if (patchedRows((double) tried, collection.allShards(), indexes) <= room) {
+        fitting = tried;
+      } else {
+        tooMany = tried;
+      }
+    }
+    return fitting;
+  }
+
+  /**
+   * The room to keep for flushing one write with so many patches. A buffered patch holds only what
+   * it names, and its flush gives the whole row. That takes the room of deletes for a while, a few
+   * writes at a time. But no flush parts a write, so one whose rows are more needs room of its own.
+   */
+  long roomToFlush(int patches, ShardSet placed, Ledger ledger) {
+    long rows = wholeRows(patches, placed);
+    return rows > ledger.flushStep() ? PATCHED_COPIES * rows : 0;
+  }
+
+  /**
+   * What a node builds when it opens a change, beside the objects that it loads: the whole rows of
+   * a flush's patches, or the entries that a seal overtakes.
+   */
+  long toBuild(Waiting change, ShardSet shards) {
+    CollectionState state = collection.state();
+    if (state.tail().isEmpty() || state.opening() != null) {
+      return 0;
+    } else if (change instanceof Waiting.Compaction flush && flush.flushesTail()) {
+      List<Content> outputs = flush.outputs().stream().map(Segment::content).toList();
+      PatchedSizes.Sum patches = PatchedSizes.sum(outputs, shards);
+      double count =
+          Math.min(patches.count(), (double) tail.patchesBetween(0, flush.flushes(), shards));
+      return patchedRows(count, shards, state.newestSpec().indexes())
+          + patches.addedBytes()
+          + ColumnPatches.charge(patches.layerBytes(), state.newest().all().segments());
+    } else if (change instanceof Waiting.Seal seal) {
+      return builtUnderSeal(sealBefore(seal), seal.number(), shards);
+    }
+    return 0;
+  }
+
+  private long sealBefore(Waiting.Seal seal) {
+    CollectionState state = collection.state();
+    long before = overtaken();
+    long last = state.tail().log().lastThrough(seal.number());
+    for (Waiting change : last > before ? state.waiting() : List.<Waiting>of()) {
+      if (change.number() >= seal.number()) {
+        break;
+      }
+      before = change instanceof Waiting.Seal ? change.number() : before;
+    }
+    return last > before ? before : seal.number();
+  }
+
+  private long builtUnderSeal(long after, long through, ShardSet shards) {
+    return tail.built(after, through, shards)
+        + wholeRows((double) tail.patchesBetween(after, through, shards), shards);
+  }
+
+  /** A flush that ends among overtaken entries has the rest of their part built again. */
+  long rebuilt(Waiting change, ReplicaState replica) {
+    if (!(change instanceof Waiting.Compaction flush && flush.flushesTail())) {
+      return 0;
+    }
+    return Math.min(
+        ShardLines.MOST_PER_BYTE * TailSpan.partBytes(replica.node().budgetBytes()),
+        tail.built(flush.flushes(), overtaken(), replica.activeShards()));
   }
 
   /** Takes the creator's word, for some time, on what one copy will grow to. */
@@ -181,7 +245,7 @@ public final class Footprint {
     Waiting.Seal opening = collection.state().opening();
     return opening != null && (!seals.isEmpty() || collection.state().inNext(opening))
         ? 0
-        : tail.of(shards);
+        : tail.after(collection.state().newest().tail().flushed(), shards);
   }
 
   /** That, or what it is expected to grow to. */
@@ -322,9 +386,6 @@ public final class Footprint {
 
   /** What a replacement adds to some shards of the newest version: its outputs less its inputs. */
   long growth(Waiting replacement, ShardSet shards) {
-    if (replacement.flushesTail()) {
-      return 0; // Its entries are charged for their lines, and for segments built from them.
-    }
     Version newest = collection.state().newest();
     long growth = replacement.chargeFor(shards);
     if (replacement instanceof Waiting.Swap swap) {
@@ -345,6 +406,7 @@ public final class Footprint {
           growth -= piece.content().charge();
         }
       }
+      growth -= tail.through(compaction.flushes(), shards);
       if (settles && growth > 0) {
         // What it adds are rows that the nodes have patched, and then free.
         long patched = collection.replicas().stream().mapToLong(Footprint::patched).max().orElse(0);
@@ -385,7 +447,7 @@ public final class Footprint {
 
   /**
    * What other index settings need at once: more room for the patches that wait, and room to build
-   * the tail again beside itself.
+   * overtaken entries again. A buffer takes no more under any settings.
    */
   long morePatchRoom(Map<String, IndexSettings> wanted, ShardSet placed) {
     List<Content> patches = waitingPatches();
@@ -395,26 +457,16 @@ public final class Footprint {
         - tailRebuilt(collection.state().spec().indexes(), placed);
   }
 
-  /**
-   * The room to build the tail by these settings, unless it is served by them. What it takes now
-   * says nothing of another analyzer, which may cut one long word into a term for each letter
-   * ({@code RoomCheckTest}).
-   */
   private long tailRebuilt(Map<String, IndexSettings> wanted, ShardSet placed) {
     Definition served = collection.state().current().definition();
-    if (served == null || served.indexes().equals(wanted)) {
-      return 0;
-    }
-    boolean rebuilds = false;
-    boolean analyses = false;
-    for (Map.Entry<String, IndexSettings> each : served.indexes().entrySet()) {
-      boolean changes = !each.getValue().equals(wanted.get(each.getKey()));
-      rebuilds |= changes;
-      analyses |= changes && each.getValue() instanceof IndexSettings.Text;
-    }
-    return Math.max(
-        rebuilds ? TAIL_REBUILT * tail.of(placed) : 0,
-        analyses ? TailSizes.MOST_PER_BYTE_OF_ANY_ANALYZER * tail.lineBytes(placed) : 0);
+    return served == null || served.indexes().equals(wanted)
+        ? 0
+        : builtUnderSeal(0, overtaken(), placed);
+  }
+
+  /** The entries up to this change are built into current, as a seal has overtaken them. */
+  private long overtaken() {
+    return collection.state().current().tail().through();
   }
 
   /** What a merge of waiting seals adds, with the rows that nodes must build from its output. */
@@ -504,8 +556,7 @@ public final class Footprint {
       List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
     PatchedSizes.Sum patches = PatchedSizes.sum(contents, inNewestSpec(placed));
     // A node builds a row for each patch of text or a vector. Its reports correct this estimate.
-    long rows =
-        Math.max(patchedRows(patches.count(), placed, wanted), patchedInTail(patches.count()));
+    long rows = wholeRows(patches.count(), placed, wanted);
     // Column patches need room for their layers, and as much again while those are merged.
     long layers =
         ColumnPatches.charge(
@@ -588,13 +639,36 @@ public final class Footprint {
 
   /** What a waking copy builds beside the objects that it loads. */
   long toBuild(ShardSet shards) {
-    return collection.isWaking() ? tail.of(shards) + storedPatchRoom(shards) / PATCHED_COPIES : 0;
+    return collection.isWaking()
+        ? tail.of(shards)
+            + wholeRows((double) tail.patchesBetween(0, overtaken(), shards), shards)
+            + storedPatchRoom(shards) / PATCHED_COPIES
+        : 0;
   }
 
   /** What each copy of an on-demand collection takes for its synonyms, which go when it sleeps. */
   long ownSynonyms() {
     CollectionSpec spec = collection.state().spec();
     return spec.onDemand() ? HeldSynonyms.weigh(spec.synonyms()) : 0;
+  }
+
+  /**
+   * A sleeper's seals and flushes become current with no node to ask for room. So it keeps the room
+   * for what either makes of its tail.
+   */
+  private long toBuildTail(ShardSet shards) {
+    long patches = tail.patchesBetween(0, Long.MAX_VALUE, shards);
+    return tail.built(overtaken(), Long.MAX_VALUE, shards)
+        + PATCHED_COPIES * wholeRows((double) patches, shards);
+  }
+
+  /** What one more entry adds to {@link #toWake}. */
+  long addedToWake(TailEntry entry, ShardSet shards) {
+    long had = tail.patchesBetween(0, Long.MAX_VALUE, shards);
+    int more = entry.patchesOf(shards);
+    long rows =
+        more == 0 ? 0 : wholeRows((double) (had + more), shards) - wholeRows((double) had, shards);
+    return tail.added(entry, shards) + tail.addedToBuilt(entry, shards) + PATCHED_COPIES * rows;
   }
 
   /** What copies that begin with nothing come to, with every saved write. */
@@ -607,7 +681,11 @@ public final class Footprint {
     return new Need(
         collection.state().spec(),
         shards ->
-            saved(shards) + patchRoom(patches, shards) + storedPatchRoom(shards) + ownSynonyms(),
+            saved(shards)
+                + toBuildTail(shards)
+                + patchRoom(patches, shards)
+                + storedPatchRoom(shards)
+                + ownSynonyms(),
         largest,
         missingIndexRoom(collection.state().spec(), collection.allShards()));
   }

@@ -376,6 +376,13 @@ public final class Ledger {
     return capacity() - Math.max(staying(), total.kept()) - step() / 2;
   }
 
+  /**
+   * What a flush may always add for a while. Nothing that stays takes the last of deletes' room.
+   */
+  public long flushStep() {
+    return step() / 2;
+  }
+
   /** What tails take beyond two thirds of their room. Outputs that are passing take none of it. */
   public long excessOfTails() {
     if ((sizableTails.isEmpty() && !hasManySmallTails()) || !WriteAdmission.counts(node)) {

@@ -79,7 +79,8 @@ public final class Reservations {
    * Reserves every waiting change that fits.
    *
    * @param lost the objects that the store has lost
-   * @return our own compactions that grow and lack room, with the bytes that they lack
+   * @return our own compactions that grow and lack room, and the flushes that are too long for it,
+   *     with the bytes that they lack
    */
   public Map<Waiting, Long> reserve(Set<StoredObject> lost) {
     reserveSeals(collection.backlog().seals());
@@ -98,13 +99,18 @@ public final class Reservations {
       Ask ask = ask(change);
       Map<ReplicaState, Claim> claims = ask.claims();
       Ledger.Line line = mended == null ? lineOf(change, claims) : Ledger.Line.DELETES;
-      if (line != Ledger.Line.DELETES) {
+      if (change.flushesTail()) {
+        claims.replaceAll(
+            (replica, claim) -> claim.stoppingAt(ledgers.of(replica.node()).lineToLoad(true)));
+      } else if (line != Ledger.Line.DELETES) {
         claims.replaceAll((_, claim) -> claim.stoppingAt(line));
       }
       long lack = awaitRoom(change, claims);
       if (lack > 0) {
         boolean grows = line == Ledger.Line.ROWS || line == Ledger.Line.CAN_WAIT;
-        if (grows && collection.state().isOwn(change)) {
+        if (change.flushesTail()
+            ? isTooLong(change, claims)
+            : grows && collection.state().isOwn(change)) {
           unfit.put(change, lack);
         }
       } else if (mended == null && awaitsTurn(change, claims)) {
@@ -119,6 +125,13 @@ public final class Reservations {
       }
     }
     return unfit;
+  }
+
+  /** Whether a flush of fewer entries could do with the room that every flush may have. */
+  private boolean isTooLong(Waiting flush, Map<ReplicaState, Claim> claims) {
+    return collection.state().tail().log().countThrough(((Waiting.Compaction) flush).flushes()) > 1
+        && claims.entrySet().stream()
+            .anyMatch(it -> it.getValue().growth() > ledgers.of(it.getKey().node()).flushStep());
   }
 
   private void reserveSeals(List<Waiting.Seal> seals) {
@@ -143,11 +156,30 @@ public final class Reservations {
           .replaceAll(
               (replica, claim) ->
                   claim.stoppingAt(ledgers.of(replica.node()).lineToLoad(onlyDeletes)));
-      if (awaitRoom(seal, ask.claims()) > 0 || awaitsTurn(seal, ask.claims())) {
+      if (awaitsFlush(seal, ask.claims())
+          || awaitRoom(seal, ask.claims()) > 0
+          || awaitsTurn(seal, ask.claims())) {
         return;
       }
       grant(seal, ask, null);
     }
+  }
+
+  /**
+   * A seal has the entries before it built beside it. If only those lack room, it waits for their
+   * flush, which needs none that the seal's own write did not leave ({@code FlushRoomTest}).
+   */
+  private boolean awaitsFlush(Waiting.Seal seal, Map<ReplicaState, Claim> claims) {
+    for (Map.Entry<ReplicaState, Claim> each : claims.entrySet()) {
+      long under = footprint.toBuild(seal, each.getKey().activeShards());
+      long lack =
+          under == 0 ? 0 : ledgers.of(each.getKey().node()).lack(each.getValue(), each.getKey());
+      if (lack > 0 && lack <= under) {
+        await(seal, each.getKey(), each.getValue().withLoad(0), lack, false);
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -192,7 +224,11 @@ public final class Reservations {
 
   /** A copy for heat holds up no change. */
   private Ask ask(Waiting change) {
-    Claim.Kind kind = change instanceof Waiting.Seal ? Claim.Kind.KEPT : Claim.Kind.PASSING;
+    // A flush stores kept rows. The seals behind it may wait for it, so it does not wait for them.
+    Claim.Kind kind =
+        change instanceof Waiting.Seal || change.flushesTail()
+            ? Claim.Kind.KEPT
+            : Claim.Kind.PASSING;
     boolean queues = queues(change);
     KeptShards kept = KeptShards.of(collection);
     var claims = new LinkedHashMap<ReplicaState, Claim>();
@@ -204,17 +240,19 @@ public final class Reservations {
           change instanceof Waiting.Seal seal
               ? footprint.added(List.of(seal), shards)
               : footprint.growth(change, shards);
-      if (objects.isEmpty() && growth == 0) {
+      long toBuild = unbuilt.bytes(change, shards) + footprint.toBuild(change, shards);
+      if (objects.isEmpty() && growth == 0 && toBuild == 0) {
         continue;
       }
       // No ledger has the slot of an on-demand collection, which it needs in order to wake.
       long largest =
-          kind == Claim.Kind.PASSING && collection.state().spec().onDemand()
+          !(change instanceof Waiting.Seal) && collection.state().spec().onDemand()
               ? footprint.largestWith(change)
               : Footprint.largest(change.added(), shards);
-      long toBuild = unbuilt.bytes(change, shards);
-      long load =
-          replica.held().bytesToAdd(objects) + toBuild + footprint.tail().rebuilt(change, replica);
+      long load = replica.held().bytesToAdd(objects) + toBuild + footprint.rebuilt(change, replica);
+      if (change.flushesTail() && toBuild > ledgers.of(replica.node()).flushStep()) {
+        growth += toBuild; // The compaction that stores so many rows may not fit the slot.
+      }
       var claim = new Claim(kind, Ledger.Line.DELETES, load, growth + toBuild, largest, queues);
       if (collection.isDraft()) {
         claims.put(replica, claim.asOptional());

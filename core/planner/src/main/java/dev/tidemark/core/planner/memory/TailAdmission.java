@@ -14,10 +14,10 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Charges a small write to its nodes at the most that it could take. If all of them have ample room
- * at this very moment, that needs no reservation, no eviction and no pass. Otherwise {@link
- * WriteAdmission} decides: by that same charge if the write is too small for its excess to matter,
- * and else once a worker has built it as a seal.
+ * Charges a small write to its nodes. If all of them have ample room at this very moment, that
+ * needs no reservation, no eviction and no pass. Otherwise {@link WriteAdmission} decides: by that
+ * same charge if the write is slight, and else once a worker has built it as a seal, which takes
+ * less.
  */
 public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers ledgers) {
 
@@ -32,12 +32,21 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
   /** The segment that an entry counts as, if it is slight on each of its nodes. */
   public Optional<Content> asSegment(TailEntry entry) {
     for (ReplicaState replica : collection.replicas()) {
-      if (SLIGHT_PER_STEP * footprint.tail().added(entry, replica.placedShards())
-          > ledgers.of(replica.node()).step()) {
+      if (!isSlight(entry, replica)) {
         return Optional.empty();
       }
     }
     return Optional.of(asSegment(entry, shards -> footprint.tail().added(entry, shards)));
+  }
+
+  private boolean isSlight(TailEntry entry, ReplicaState replica) {
+    long bytes = entry.chargeOf(replica.placedShards()) + roomToFlush(entry, replica);
+    return SLIGHT_PER_STEP * bytes <= ledgers.of(replica.node()).step();
+  }
+
+  private long roomToFlush(TailEntry entry, ReplicaState replica) {
+    ShardSet shards = replica.placedShards();
+    return footprint.roomToFlush(entry.patchesOf(shards), shards, ledgers.of(replica.node()));
   }
 
   /** An entry as a segment that has some charge for its shards. */
@@ -76,7 +85,7 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
       long room = ledger.roomBesideTails();
       if (room < ledger.step() && replica.share().optional() == 0) {
         long charge = footprint.tail().added(entry, replica.placedShards());
-        if (charge > Math.max(0, room) && SLIGHT_PER_STEP * charge <= ledger.step()) {
+        if (charge > Math.max(0, room) && isSlight(entry, replica)) {
           return true;
         }
       }
@@ -120,10 +129,13 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
   /** Charges an entry if its nodes have ample room, and says whether they had. */
   public boolean tryAdmit(TailEntry entry) {
     ShardSet covered = ShardSet.EMPTY;
+    boolean keepsRoomToFlush = false;
     for (ReplicaState replica : collection.replicas()) {
       ShardSet shards = replica.placedShards();
       covered = covered.union(shards);
-      long charge = footprint.tail().added(entry, shards);
+      long toFlush = roomToFlush(entry, replica);
+      keepsRoomToFlush |= toFlush > 0;
+      long charge = footprint.tail().added(entry, shards) + toFlush;
       if (charge > 0
           && charge > ledgers.of(replica.node()).roomForTails(replica)
           && KeptShards.of(collection).needsRoomOn(replica)) {
@@ -142,6 +154,9 @@ public record TailAdmission(ReplicaSet collection, Footprint footprint, Ledgers 
           .add(
               replica,
               new Share(loaded, 0, loaded, optional ? loaded : 0, kept, 0, 0, 0, loaded, 0));
+    }
+    if (keepsRoomToFlush) {
+      collection.wake();
     }
     return true;
   }

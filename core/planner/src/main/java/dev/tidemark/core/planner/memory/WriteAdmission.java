@@ -216,7 +216,7 @@ public final class WriteAdmission {
     return !isOnDemand()
         || tryAdmit(
                 new Growth.Write(
-                    intake, shards -> footprint.tail().added(entry, shards), _ -> 0, _ -> 0))
+                    intake, shards -> footprint.addedToWake(entry, shards), _ -> 0, _ -> 0))
             == null;
   }
 
@@ -256,11 +256,15 @@ public final class WriteAdmission {
                                     ChangeRules.keepsSettings(state, compaction.inputs(), index)));
   }
 
-  /** Whether a replacement takes more than it frees. The rows of patches have room of their own. */
+  /**
+   * Whether a replacement takes more than it frees. The rows of patches have room of their own, and
+   * a flush only adds what a compaction frees again.
+   */
   public boolean grows(Waiting replacement) {
     ShardSet all = collection.allShards();
-    return footprint.growth(replacement, all)
-        > (replacement instanceof Waiting.Swap ? 0 : footprint.storedPatchRoom(all));
+    return !replacement.flushesTail()
+        && footprint.growth(replacement, all)
+            > (replacement instanceof Waiting.Swap ? 0 : footprint.storedPatchRoom(all));
   }
 
   /**

@@ -15,8 +15,9 @@
  * <p>All of these are retryable, and nothing is saved.
  *
  * <ul>
- *   <li>503 {@code no_room}: The write would take one of its nodes past its line. A patch of text
- *       or a vector, or an upsert, needs room for two whole rows, until a compaction has stored it.
+ *   <li>503 {@code no_room}: The write would take one of its nodes past its line. In a large write,
+ *       a patch of text or a vector, or an upsert, needs room for two whole rows, until a
+ *       compaction has stored it.
  *   <li>429 {@code backlog}: Four or more of the collection's writes wait to be served, and the
  *       oldest has for 500 ms. It then takes one write a second. Behind one load that has run for 5
  *       s, and in a new leader's first 5 s, up to 256 may wait.

@@ -57,12 +57,17 @@ public final class Quota {
   }
 
   /**
-   * Whether a write may fit although the most that it could take does not, and that is too much to
-   * refuse it by.
+   * Whether a write may fit as a segment although it does not in a buffer, and the difference is
+   * too much to refuse it by.
+   *
+   * @param lines its charge
+   * @param added that, with the buffer if it is the first
    */
-  boolean needsExactSize(LongSupplier most) {
+  boolean needsExactSize(LongSupplier lines, LongSupplier added) {
     Long quota = collection.state().spec().quotaBytes();
-    return quota != null && !allows(most) && most.getAsLong() > quota / SLIGHT_PARTS;
+    return quota != null
+        && !allows(added)
+        && (lines.getAsLong() > quota / SLIGHT_PARTS || allows(lines));
   }
 
   /** Spares a write that was refused from being built again, until it fits. */

@@ -102,22 +102,22 @@ public final class WriteGate {
   }
 
   /**
-   * Charges a new tail entry to its nodes at the most that it could take. If that does not fit, it
-   * is refused only where the excess is slight. Deletes never are, since their room is what empties
-   * a full node.
+   * Charges a new tail entry to its nodes. A segment of its rows takes less, so if it does not fit,
+   * it is refused only where it is slight. Deletes never are, since their room is what empties a
+   * full node.
    *
    * @return false if its exact size must decide, so that it has to be built as a seal
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
   public boolean admit(String key, TailEntry entry, Intake intake) {
-    boolean admitted = admitByEstimate(key, entry, intake);
+    boolean admitted = admitAsEntry(key, entry, intake);
     if (!admitted && intake == Intake.ROWS) {
       builds.beforeBuilding(key, entry);
     }
     return admitted;
   }
 
-  private boolean admitByEstimate(String key, TailEntry entry, Intake intake) {
+  private boolean admitAsEntry(String key, TailEntry entry, Intake intake) {
     boolean onlyDeletes = intake != Intake.ROWS;
     if (intake == Intake.TOMBSTONES && !quota.allows(entry::heapBytes)) {
       // What stays of a delete is shorter than its line, so no worker need measure it.
@@ -127,7 +127,7 @@ public final class WriteGate {
     // Deletes that had to be built on a full node could not empty it while the store was down.
     // Unbuilt, they get the first half of their room (WakeRoomTest).
     Intake unbuilt = onlyDeletes ? Intake.TOMBSTONES : Intake.ROWS;
-    if ((!onlyDeletes && quota.needsExactSize(() -> tail.chargeOf(entry)))
+    if ((!onlyDeletes && quota.needsExactSize(entry::charge, () -> tail.chargeOf(entry)))
         || !room.keepsWakeRoomFor(entry, unbuilt)) {
       return false;
     }

@@ -73,9 +73,6 @@ public final class Feeding {
     for (TailProgress.Built built : progress.built()) {
       CollectionRuntime runtime = runtimes.get(progress.collection());
       runtime.replicas().ignoredLines().reported(built.rows().ignored());
-      if (runtime.footprint().tail().measure(built)) {
-        runtime.accounts().book();
-      }
     }
   }
 
