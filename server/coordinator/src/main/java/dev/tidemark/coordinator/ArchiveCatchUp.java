@@ -3,11 +3,13 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.archive.StartCheck;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.SplitImage;
 import dev.tidemark.core.catalog.history.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -96,7 +98,10 @@ final class ArchiveCatchUp {
       }
       case StartCheck.Behind(CatalogImage archived, long timeMs) -> {
         long base = Restore.base(System.currentTimeMillis());
-        if (log.append(CatalogReplica.catchingUp(position, archived, base)).join()) {
+        SplitImage split = SplitImage.of(archived);
+        Map<String, Integer> lines =
+            StagedLines.send(split.logs(), entry -> log.append(entry).join());
+        if (log.append(CatalogReplica.catchingUp(position, split.rest(), base, lines)).join()) {
           caughtUpInTerm = term;
           LOG.error(
               "A majority has started on older copies of its disks, and has caught up from the"

@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.ReceiptBucket;
 import dev.tidemark.core.catalog.ServiceIdentity;
+import dev.tidemark.core.catalog.SplitImage;
 import dev.tidemark.core.catalog.StagedReceipts;
 import dev.tidemark.core.catalog.history.Restore;
 import dev.tidemark.core.planner.RestoreStep;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -215,11 +217,17 @@ final class BackupService {
     buckets.stream()
         .gather(Gatherers.windowFixed(BUCKETS_PER_ENTRY))
         .forEach(some -> commit(new LogEntry.ReceiptsStaged(new StagedReceipts(attempt, some))));
-    commit(new LogEntry.Restored(StagedReceipts.restOf(backup), base, attempt, buckets.size()));
+    SplitImage split = SplitImage.of(StagedReceipts.restOf(backup));
+    Map<String, Integer> lines = StagedLines.send(split.logs(), this::commit);
+    commit(new LogEntry.Restored(split.rest(), base, attempt, buckets.size(), lines));
   }
 
   private void commit(LogEntry entry) {
-    if (!log.apply(Format.encodeSharing(entry)).exceptionally(_ -> false).join()) {
+    commit(Format.encodeSharing(entry));
+  }
+
+  private void commit(byte[] entry) {
+    if (!log.apply(entry).exceptionally(_ -> false).join()) {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "the restore may not have committed");
     }
   }

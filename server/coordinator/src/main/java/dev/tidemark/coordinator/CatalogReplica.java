@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.RecordBatch;
+import dev.tidemark.core.catalog.SplitImage;
 import dev.tidemark.core.catalog.history.Breaks;
 import dev.tidemark.core.catalog.history.InPlaceRestore;
 import dev.tidemark.core.catalog.history.Restore;
@@ -14,13 +15,15 @@ import dev.tidemark.core.catalog.upgrade.Upgrader;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.FeatureLevels;
+import dev.tidemark.model.WriteLog;
 import dev.tidemark.wire.CoordinatorLink;
-import dev.tidemark.wire.DurableFiles;
 import dev.tidemark.wire.Health;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** This member's copy of the committed catalog. */
 final class CatalogReplica implements ReplicatedState {
@@ -39,6 +43,7 @@ final class CatalogReplica implements ReplicatedState {
   /** The entries that this member has appended and not yet applied, which need no decoding. */
   private final Queue<Encoded> own = new ConcurrentLinkedQueue<>();
 
+  private final StagedLines stagedLines = new StagedLines();
   private Catalog catalog = new Catalog();
   private volatile int committedLevel = FeatureLevels.FIRST;
 
@@ -98,14 +103,15 @@ final class CatalogReplica implements ReplicatedState {
   /** The entry of a forced start. */
   synchronized byte[] forcing(long base) {
     return catalog.level() == FeatureLevels.FIRST
-        ? catchingUp(catalog.position(), catalog.image(), base)
+        ? catchingUp(catalog.position(), catalog.image(), base, Map.of())
         : Format.encode(new LogEntry.Forced(base));
   }
 
   /** The entry by which the catalog at {@code position} gives way to another, with a break. */
-  static byte[] catchingUp(long position, CatalogImage other, long base) {
+  static byte[] catchingUp(
+      long position, CatalogImage other, long base, Map<String, Integer> lines) {
     return Format.encodeSharing(
-        new LogEntry.CaughtUp(position, Upgrader.aboveFirstLevel(other), base));
+        new LogEntry.CaughtUp(position, Upgrader.aboveFirstLevel(other), base, lines));
   }
 
   private LogEntry decode(byte[] bytes) {
@@ -121,10 +127,14 @@ final class CatalogReplica implements ReplicatedState {
   public boolean apply(byte[] entry) {
     LogEntry decoded = decode(entry);
     synchronized (this) {
+      long term = catalog.term();
       boolean accepted = apply(decoded, Format.of(entry));
+      if (catalog.term() != term) {
+        stagedLines.clear(); // Whoever staged them has lost the lead, and will begin again.
+      }
       if (accepted && decoded instanceof LogEntry.Planned planned) {
         unarchived.applied(planned, entry, catalog);
-      } else if (accepted) {
+      } else if (accepted && !(decoded instanceof LogEntry.LinesStaged)) {
         unarchived.restartAt(catalog);
       }
       announceLevel();
@@ -143,12 +153,18 @@ final class CatalogReplica implements ReplicatedState {
         }
         yield !catalog.hasHadCollections();
       }
-      case LogEntry.Restored(CatalogImage rest, long base, long attempt, int stagedBuckets) -> {
+      case LogEntry.LinesStaged lines -> stagedLines.stage(lines);
+      case LogEntry.Restored(
+              CatalogImage rest,
+              long base,
+              long attempt,
+              int buckets,
+              var lines) -> {
         CatalogImage live = catalog.image();
         Optional<CatalogImage> backup =
-            live.receipts()
-                .staged()
-                .complete(rest, attempt, stagedBuckets)
+            stagedLines
+                .complete(rest, lines)
+                .flatMap(image -> live.receipts().staged().complete(image, attempt, buckets))
                 .filter(whole -> Restore.obstacle(live, whole, base).isEmpty());
         if (backup.isPresent()) {
           catalog =
@@ -160,14 +176,15 @@ final class CatalogReplica implements ReplicatedState {
         }
         yield backup.isPresent();
       }
-      case LogEntry.CaughtUp(long position, CatalogImage archived, long base) -> {
-        boolean fits = position == catalog.position();
-        if (fits) {
-          catalog = Breaks.forced(archived, base);
+      case LogEntry.CaughtUp(long position, CatalogImage rest, long base, var lines) -> {
+        Optional<CatalogImage> archived =
+            stagedLines.complete(rest, lines).filter(_ -> position == catalog.position());
+        if (archived.isPresent()) {
+          catalog = Breaks.forced(archived.get(), base);
           isConverted = false;
           restores.incrementAndGet();
         }
-        yield fits;
+        yield archived.isPresent();
       }
       case LogEntry.Forced(long base) -> {
         if (format < 4 ? catalog.term() < base : !hasForked(base)) {
@@ -293,15 +310,23 @@ final class CatalogReplica implements ReplicatedState {
   }
 
   @Override
-  public DurableFiles.Writer capture() {
+  public synchronized Supplier<Captured> capture() {
     CatalogImage image = image();
-    return out -> Format.pack(image, out);
+    Map<String, WriteLog> staged = stagedLines.capture();
+    return () -> {
+      SplitImage split = SplitImage.of(image);
+      var logs = new HashMap<>(split.logs());
+      logs.putAll(staged);
+      return new Captured(logs, out -> Format.pack(split.rest(), out));
+    };
   }
 
   @Override
-  public void restore(InputStream snapshot) throws IOException {
-    var restored = new Catalog(Format.unpack(snapshot, CatalogImage.class));
+  public void restore(Map<String, WriteLog> logs, InputStream rest) throws IOException {
+    var restored =
+        new Catalog(new SplitImage(Format.unpack(rest, CatalogImage.class), logs).whole());
     synchronized (this) {
+      stagedLines.restore(logs);
       catalog = restored;
       isConverted = false;
       unarchived.restartAt(catalog);

@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.log.ReplicatedState;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
@@ -29,6 +30,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CatalogReplicaTest {
+  static void copyBySnapshot(CatalogReplica from, CatalogReplica to) throws IOException {
+    ReplicatedState.Captured state = from.capture().get();
+    var rest = new ByteArrayOutputStream();
+    state.rest().writeTo(rest);
+    to.restore(state.logs(), new ByteArrayInputStream(rest.toByteArray()));
+  }
+
   @Test
   void stagedReceiptsCountOnlyOnceTheirOwnRestoreHasAllOfThem() throws IOException {
     var old = new Catalog();
@@ -50,9 +58,7 @@ class CatalogReplicaTest {
 
     assertThat(stage.test(5L, 1) && stage.test(6L, 0)).isTrue();
     assertThat(restore.test(6)).isFalse();
-    var snapshot = new ByteArrayOutputStream();
-    member.capture().writeTo(snapshot);
-    member.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+    copyBySnapshot(member, member);
     assertThat(stage.test(6L, 1)).isTrue();
     assertThat(restore.test(5)).isFalse();
     assertThat(member.receipts()).isZero();
@@ -78,10 +84,8 @@ class CatalogReplicaTest {
     }
     assertThat(summaries).doesNotHaveDuplicates();
 
-    var snapshot = new ByteArrayOutputStream();
-    replica.capture().writeTo(snapshot);
     var other = new CatalogReplica(_ -> {});
-    other.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+    copyBySnapshot(replica, other);
     assertThat(other.summary()).isEqualTo(summaries.getLast());
   }
 
@@ -106,7 +110,7 @@ class CatalogReplicaTest {
       var summaries = new HashSet<Long>();
       for (CatalogRecord difference : differences) {
         var replica = new CatalogReplica(_ -> {});
-        replica.restore(new ByteArrayInputStream(Format.pack(shop.image())));
+        replica.restore(Map.of(), new ByteArrayInputStream(Format.pack(shop.image())));
         var batch =
             new RecordBatch(
                 replica.position(), List.of(new CatalogRecord.LevelRaised(level), difference));
@@ -126,7 +130,7 @@ class CatalogReplicaTest {
     shop.apply(new CatalogRecord.Created(own));
     shop.seal("own");
     var replica = new CatalogReplica(_ -> {});
-    replica.restore(new ByteArrayInputStream(Format.pack(shop.image())));
+    replica.restore(Map.of(), new ByteArrayInputStream(Format.pack(shop.image())));
     assertThat(replica.level()).isEqualTo(FeatureLevels.FIRST);
 
     assertThat(replica.apply(replica.forcing(1_000_000))).isTrue();

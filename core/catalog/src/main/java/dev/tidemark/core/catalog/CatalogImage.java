@@ -67,6 +67,26 @@ public record CatalogImage(
         List.of());
   }
 
+  CatalogImage with(List<CollectionState> live, List<DroppedCollection> gone) {
+    return new CatalogImage(
+        position,
+        term,
+        uploadEpoch,
+        floor,
+        lastCollectionId,
+        revision,
+        nodes,
+        live,
+        receipts,
+        directory,
+        revisions,
+        skippedEpochs,
+        provenance,
+        level,
+        usage,
+        gone);
+  }
+
   CatalogImage with(CellDirectory.@Nullable Image cells, Provenance other) {
     return with(cells, other, receipts);
   }

@@ -4,6 +4,7 @@ import dev.tidemark.store.ArchiveStore;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.stream.Stream;
 
 /**
  * Finds that the store has lost a file which a restore of the latest state needs. A write of the
@@ -32,8 +33,9 @@ final class ArchiveAudit {
       return;
     }
     lookedAtMs = nowMs;
-    for (String part : newest.head(store).parts()) {
-      ArchiveFiles.require(store, part);
+    ArchivedSnapshot.Head head = newest.head(store);
+    for (String key : Stream.concat(head.parts().stream(), head.pages().stream()).toList()) {
+      ArchiveFiles.require(store, key);
     }
     if (!progress.lastKey().equals(listedThrough)
         || Math.abs(nowMs - listedAtMs) >= ObjectStore.LISTING_PERIOD.toMillis()) {

@@ -1,8 +1,11 @@
 package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.pages.PageFile;
+import dev.tidemark.coordinator.pages.PageIndex;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.SplitImage;
 import dev.tidemark.store.ArchiveStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,6 +22,7 @@ import java.util.regex.Pattern;
 /**
  * The whole catalog at one position. It is a stream in several files, and a <em>head</em> in the
  * index that names them. The head is written last, so a snapshot is listed only once it is whole.
+ * The tails' lines are in {@link ArchivedPages}.
  *
  * @param key of its head
  * @param timeMs a Unix time at which the catalog was like this
@@ -34,6 +38,7 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
    * @param oldestUpload no file of an earlier upload epoch enters the catalog after this
    * @param lastRestart as in {@code Provenance}, or 0 if it was not said
    * @param level the feature level, or 0 if it was not said. A higher one begins a new generation.
+   * @param pages the keys of its page files. If it has any, the stream has their index.
    */
   record Head(
       List<String> parts,
@@ -42,7 +47,8 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
       long oldestUpload,
       long uploadEpoch,
       long lastRestart,
-      int level) {
+      int level,
+      List<String> pages) {
     /**
      * Whether this snapshot, with its log up to {@code end}, has changes that a catalog lacks,
      * though that has recorded no break since. Disks that lack a fork or a restart lack all that
@@ -61,8 +67,8 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
     }
   }
 
-  /** A snapshot that has just been written, and its size. */
-  record Written(String key, long bytes) {}
+  /** A snapshot that has just been written, and the sizes of its stream and its new page files. */
+  record Written(String key, long bytes, long pageBytes) {}
 
   static Optional<ArchivedSnapshot> of(String key) {
     Matcher name = KEY.matcher(key);
@@ -78,9 +84,15 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
       ArchiveStore store, Generation generation, CatalogImage image, long oldestUpload, long timeMs)
       throws IOException {
     String name = generation.at(image.position()) + ".snapshot-";
+    SplitImage split = SplitImage.of(image);
+    var folder = new ArchivedPages(store, generation, image.position());
+    PageIndex pages = folder.write(split.logs());
     var out = new PartWriter(store, ArchiveStore.DATA + name, generation.claimKey());
     Format.writePreface(FileSet.usedBy(image), out);
-    Format.packInto(image, out);
+    if (!pages.files().isEmpty()) {
+      Format.writePreface(pages, out);
+    }
+    Format.packInto(split.rest(), out);
     out.endPart();
     var head =
         new Head(
@@ -90,11 +102,13 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
             oldestUpload,
             image.uploadEpoch(),
             image.provenance().lastRestart(),
-            image.level());
+            image.level(),
+            pages.files().stream().map(PageFile::name).toList());
     return new Written(
         ArchiveFiles.write(
             store, ArchiveStore.INDEX + name + timeMs, Format.encode(head), out.last),
-        head.bytes());
+        head.bytes(),
+        folder.bytesAdded());
   }
 
   Head head(ArchiveStore store) throws IOException {
@@ -103,17 +117,32 @@ record ArchivedSnapshot(String key, Generation generation, long position, long t
 
   /** The files that the catalog uses. It reads only the stream's beginning. */
   FileSet files(ArchiveStore store) throws IOException {
-    return Format.unpack(Format.preface(open(store)), FileSet.class);
+    return Format.unpack(Format.preface(open(store, head(store))), FileSet.class);
+  }
+
+  /** This too reads only the stream's beginning. */
+  PageIndex pages(ArchiveStore store) throws IOException {
+    Head head = head(store);
+    return head.pages().isEmpty() ? PageIndex.EMPTY : takePrefaces(head, open(store, head));
   }
 
   CatalogImage image(ArchiveStore store) throws IOException {
-    InputStream in = open(store);
-    var _ = Format.preface(in);
-    return Format.unpack(in, CatalogImage.class);
+    Head head = head(store);
+    InputStream in = open(store, head);
+    PageIndex pages = takePrefaces(head, in);
+    CatalogImage rest = Format.unpack(in, CatalogImage.class);
+    return new SplitImage(rest, pages.read(file -> ArchiveFiles.read(store, file.name()))).whole();
   }
 
-  private InputStream open(ArchiveStore store) throws IOException {
-    return new PartReader(store, head(store).parts().iterator());
+  private static PageIndex takePrefaces(Head head, InputStream in) throws IOException {
+    var _ = Format.preface(in);
+    return head.pages().isEmpty()
+        ? PageIndex.EMPTY
+        : Format.unpack(Format.preface(in), PageIndex.class);
+  }
+
+  private static InputStream open(ArchiveStore store, Head head) {
+    return new PartReader(store, head.parts().iterator());
   }
 
   private static final class PartWriter extends OutputStream {

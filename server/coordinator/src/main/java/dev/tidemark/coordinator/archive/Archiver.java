@@ -35,7 +35,7 @@ public final class Archiver implements KeptStates {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
   private static final long SHIP_EVERY_MS = 1_000;
 
-  /** Snapshots thus add at most a quarter to the bytes that are written. */
+  /** Snapshots thus add at most a quarter to the bytes that are written. See {@link #weightOf}. */
   private static final int LOG_PER_SNAPSHOT = 4;
 
   private static final long MIN_LOG_WEIGHT = 128 * ArchiveProgress.MIN_PART_WEIGHT;
@@ -234,7 +234,7 @@ public final class Archiver implements KeptStates {
             image.term(),
             first.key(),
             0,
-            new ArchiveProgress.LastSnapshot(nowMs, 0, first.bytes())));
+            new ArchiveProgress.LastSnapshot(nowMs, 0, weightOf(first))));
     LOG.info("The archive goes on in generation {}", generation.name());
   }
 
@@ -305,9 +305,17 @@ public final class Archiver implements KeptStates {
     if (log.progressOf(generation).isEmpty()) {
       return; // The image may be from after a break.
     }
-    long bytes = ArchivedSnapshot.write(store, generation, image, oldestUpload, nowMs).bytes();
+    long bytes = weightOf(ArchivedSnapshot.write(store, generation, image, oldestUpload, nowMs));
     log.snapshotted(
         generation, new ArchiveProgress.LastSnapshot(nowMs, progress.logWeight(), bytes));
+  }
+
+  /**
+   * A history keeps every snapshot, so their pages count and they come seldom. Otherwise they come
+   * as often as without tails, so that the next generation finds most of its pages in the store.
+   */
+  private long weightOf(ArchivedSnapshot.Written snapshot) {
+    return snapshot.bytes() + (historyMs > 0 ? snapshot.pageBytes() : 0);
   }
 
   private boolean isPruningDue(Generation generation) {
@@ -325,6 +333,9 @@ public final class Archiver implements KeptStates {
     Retention.Plan plan = retention.plan(progress, nowMs);
     newestSnapshot = plan.index().snapshots().getLast();
     pruned = new Pruned(progress.generation(), plan.kept(), nowMs, false);
+    if (!plan.cuts().isEmpty()) {
+      var _ = host.confirmLead(); // A successor may build on a snapshot that this plan cuts.
+    }
     retention.carryOut(plan);
     pruned = new Pruned(progress.generation(), plan.kept(), nowMs, !plan.kept().expires());
   }

@@ -2,8 +2,10 @@ package dev.tidemark.coordinator.archive;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.FileUse;
+import dev.tidemark.core.catalog.SplitImage;
 import dev.tidemark.model.ArchiveRequest;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.WriteLog;
 import dev.tidemark.store.ArchiveStore;
 import java.io.IOException;
 import java.util.List;
@@ -81,7 +83,8 @@ final class ReservedRoom implements ArchiveStore {
       return;
     }
     changedAtMs = nowMs;
-    int wanted = filesFor(Math.min(usedBytes(catalog.get()), mostNeeded(progress)));
+    CatalogImage image = catalog.get();
+    int wanted = filesFor(Math.min(usedBytes(image), mostNeeded(progress, image)));
     if (!has(wanted - 1)) {
       for (int file = filesHeld(); file < wanted && log.lastUnarchivedDrop() == 0; file++) {
         byte[] noise = new byte[bytesOf(file)]; // A store may compress what it is given.
@@ -101,9 +104,11 @@ final class ReservedRoom implements ArchiveStore {
         .sum();
   }
 
-  /** Enough for all the log that can wait, or for a snapshot whose tails have grown as large. */
-  private long mostNeeded(ArchiveProgress progress) {
-    return progress.snapshot().bytes() + 2 * log.maxBytes();
+  /** Enough for all the log that can wait, or for a snapshot whose tails have grown by as much. */
+  private long mostNeeded(ArchiveProgress progress, CatalogImage catalog) {
+    long pages =
+        SplitImage.of(catalog).logs().values().stream().mapToLong(WriteLog::heapBytes).sum();
+    return progress.snapshot().bytes() + pages + 2 * log.maxBytes();
   }
 
   /** Files are added and deleted only at the end. */

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +28,12 @@ import java.util.stream.Stream;
  */
 final class Retention {
   static final long EARLIER_HISTORY_MS = Duration.ofDays(1).toMillis();
+
+  /**
+   * A snapshot has its older page files from the last but one. So the first two that are kept name
+   * all that any does from before them, unless deposed leaders' snapshots came between.
+   */
+  private static final int SNAPSHOTS_WITH_OLD_PAGES = 8;
 
   /**
    * The files of a run of states: those of the snapshot that it begins with, and all that can have
@@ -64,7 +72,8 @@ final class Retention {
     }
   }
 
-  record Plan(Kept kept, List<Cut> cuts, ArchiveIndex index) {}
+  /** No cut takes any of {@code pages}, which are the page files that kept snapshots name. */
+  record Plan(Kept kept, List<Cut> cuts, Set<String> pages, ArchiveIndex index) {}
 
   private final ArchiveStore store;
   private final long historyMs;
@@ -112,7 +121,20 @@ final class Retention {
     }
     var kept = new Kept(historyMs > 0 ? needsOf(present, base, false) : Optional.empty(), earlier);
     known.values().retainAll(Stream.concat(kept.present().stream(), earlier.stream()).toList());
-    return new Plan(kept, cuts, index);
+    Set<String> pages = base > 0 ? pagesOf(present.snapshots().stream().skip(base - 1L)) : Set.of();
+    return new Plan(kept, cuts, pages, index);
+  }
+
+  private Set<String> pagesOf(Stream<ArchivedSnapshot> kept) throws IOException {
+    var pages = new HashSet<String>();
+    for (ArchivedSnapshot snapshot : kept.limit(SNAPSHOTS_WITH_OLD_PAGES).toList()) {
+      try {
+        pages.addAll(snapshot.head(store).pages());
+      } catch (DamagedArchiveException _) {
+        // No state can be restored from it.
+      }
+    }
+    return pages;
   }
 
   /** Which of the snapshots leads to the oldest state that is kept. */
@@ -190,8 +212,11 @@ final class Retention {
               .map(ArchivedSnapshot::key)
               .filter(key -> key.compareTo(ArchiveStore.INDEX + cut.name()) < 0)
               .toList());
-      store.delete(store.list(ArchiveStore.DATA, cut.generation().name() + ".", cut.name()));
-      if (cut.whole()) {
+      var data =
+          new ArrayList<>(store.list(ArchiveStore.DATA, cut.generation().name() + ".", cut.name()));
+      boolean keepsPages = data.removeIf(plan.pages()::contains);
+      store.delete(data);
+      if (cut.whole() && !keepsPages) {
         store.delete(List.of(cut.generation().claimKey()));
       }
     }

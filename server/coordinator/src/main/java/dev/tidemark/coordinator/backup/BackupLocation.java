@@ -1,6 +1,10 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.pages.PageFile;
+import dev.tidemark.coordinator.pages.PageIndex;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.SplitImage;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.BucketVolume;
@@ -16,8 +20,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A backup in a directory or a bucket: a manifest, and a file for each object. Either can be copied
- * to the other as it is. {@link BackupUpdate} writes one.
+ * A backup in a directory or a bucket: a manifest, its page files, and a file for each object.
+ * Either can be copied to the other as it is. {@link BackupUpdate} writes one.
  *
  * <p>A bucket replaces no file. So there each manifest has a number, of which the highest counts,
  * and an object whose file has other bytes is kept in a spare one.
@@ -39,11 +43,25 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
     return new BackupLocation(new DirectoryVolume(directory.toAbsolutePath()));
   }
 
+  /** With its catalog whole. */
   public Manifest manifest() throws IOException {
-    return manifest(manifestNumber())
-        .orElseThrow(() -> new IOException(volume + " holds no finished backup"));
+    Manifest stored =
+        manifest(manifestNumber())
+            .orElseThrow(() -> new IOException(volume + " holds no finished backup"));
+    CatalogImage whole = new SplitImage(stored.catalog(), stored.pages().read(this::read)).whole();
+    return stored.with(whole, PageIndex.EMPTY, stored.tags());
   }
 
+  private byte[] read(PageFile file) throws IOException {
+    String key = key(Manifest.objectOf(file));
+    byte[] bytes = read(key);
+    if (!file.matches(bytes)) {
+      throw new IOException("%s in %s is missing or corrupt. %s".formatted(key, volume, remedy()));
+    }
+    return bytes;
+  }
+
+  /** As it is stored, without the lines in its page files. */
   Optional<Manifest> manifest(long number) throws IOException {
     Optional<InputStream> packed = openWhole(manifestKey(number));
     try {

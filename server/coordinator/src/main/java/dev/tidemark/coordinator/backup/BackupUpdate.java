@@ -1,6 +1,11 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.pages.PageFile;
+import dev.tidemark.coordinator.pages.PageFolder;
+import dev.tidemark.coordinator.pages.PageIndex;
+import dev.tidemark.core.catalog.SplitImage;
+import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.Volume;
 import java.io.Closeable;
@@ -14,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -91,7 +97,7 @@ final class BackupUpdate {
       return;
     }
     var leftovers = new HashSet<>(before.keySet());
-    Stream.concat(wanted.stream(), previous.stream().flatMap(it -> it.objects().stream()))
+    Stream.concat(wanted.stream(), previous.stream().flatMap(it -> it.objectsAndPages().stream()))
         .flatMap(it -> Stream.of(BackupLocation.key(it), BackupLocation.spareKey(it)))
         .forEach(leftovers::remove);
     volume.delete(List.copyOf(leftovers));
@@ -109,8 +115,7 @@ final class BackupUpdate {
     String spare = BackupLocation.spareKey(object);
     synchronized (turns.computeIfAbsent(usual, _ -> new Object())) {
       for (String key : List.of(usual, spare)) {
-        if (known.contains(key) && (isUnchanged(key, object) || volume.holds(key, object))) {
-          held.put(object, key);
+        if (isHeldIn(key, object)) {
           return false;
         }
       }
@@ -126,6 +131,14 @@ final class BackupUpdate {
     }
   }
 
+  private boolean isHeldIn(String key, StoredObject object) throws IOException {
+    boolean holds = known.contains(key) && (isUnchanged(key, object) || volume.holds(key, object));
+    if (holds) {
+      held.put(object, key);
+    }
+    return holds;
+  }
+
   /** Spares each run a download of the whole bucket. */
   private boolean isUnchanged(String key, StoredObject object) {
     Volume.Listed file = before.get(key);
@@ -134,12 +147,19 @@ final class BackupUpdate {
         && previous.filter(it -> file.tag().equals(it.tags().get(key))).isPresent();
   }
 
-  /** Makes {@code manifest} the backup, and deletes the objects that it does not use. */
-  void commit(Manifest manifest) throws IOException {
+  /** Makes {@code whole} the backup, and deletes the files that it does not use. */
+  void commit(Manifest whole) throws IOException {
+    SplitImage split = SplitImage.of(whole.catalog());
+    PageIndex pages =
+        previous
+            .map(Manifest::pages)
+            .orElse(PageIndex.EMPTY)
+            .update(split.logs(), new Pages(), true);
+    Manifest manifest = whole.with(split.rest(), pages, Map.of());
     Map<String, Volume.Listed> files = objectFiles();
     var unused = new HashSet<>(known);
     var tags = new TreeMap<String, String>();
-    for (StoredObject object : manifest.objects()) {
+    for (StoredObject object : manifest.objectsAndPages()) {
       String key = Objects.requireNonNull(held.get(object));
       Volume.Listed file = files.get(key);
       if (file == null || file.length() < object.length()) {
@@ -153,7 +173,7 @@ final class BackupUpdate {
       }
     }
     volume.sync(BackupLocation.OBJECTS);
-    replaceManifest(Format.pack(manifest.with(tags)));
+    replaceManifest(Format.pack(manifest.with(split.rest(), pages, tags)));
     volume.delete(List.copyOf(unused));
   }
 
@@ -170,6 +190,23 @@ final class BackupUpdate {
     volume.delete(
         numbers.stream().filter(it -> it != number).map(BackupLocation::manifestKey).toList());
     volume.sync(BackupLocation.MANIFESTS);
+  }
+
+  /** Page files are named as objects of collection 0, which no cluster has. */
+  private final class Pages implements PageFolder {
+    @Override
+    public PageFile put(byte[] bytes) throws IOException {
+      String unique = "pages" + UUID.randomUUID().toString().replace("-", "");
+      PageFile file = PageFile.of(new FileName(0, 0, unique).toString(), bytes);
+      var _ = add(Manifest.objectOf(file), path -> Files.write(path, bytes));
+      return file;
+    }
+
+    @Override
+    public boolean holds(PageFile file, boolean thorough) throws IOException {
+      StoredObject object = Manifest.objectOf(file);
+      return isHeldIn(BackupLocation.key(object), object);
+    }
   }
 
   private IOException overtaken() {

@@ -1,6 +1,8 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.pages.PageFile;
+import dev.tidemark.coordinator.pages.PageIndex;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.FileUse;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param addresses of that cluster's coordinators. Formats 1 to 3 have none.
  * @param tags the {@link Volume.Listed#tag} that each file had when it was known to be sound
  * @param only the one collection that it is of, or null if it is of all
+ * @param pages where the lines are that {@code catalog} lacks. Only the stored form has any.
  */
 public record Manifest(
     CatalogImage catalog,
@@ -32,11 +36,23 @@ public record Manifest(
     @Nullable Long cluster,
     List<String> addresses,
     Map<String, String> tags,
-    @Nullable String only)
+    @Nullable String only,
+    PageIndex pages)
     implements Format.OfCatalog {
   public Manifest {
     addresses = Objects.requireNonNullElse(addresses, List.of());
     tags = Objects.requireNonNullElse(tags, Map.of());
+    pages = Objects.requireNonNullElse(pages, PageIndex.EMPTY);
+  }
+
+  public Manifest(
+      CatalogImage catalog,
+      long takenAtMs,
+      @Nullable Long cluster,
+      List<String> addresses,
+      Map<String, String> tags,
+      @Nullable String only) {
+    this(catalog, takenAtMs, cluster, addresses, tags, only, PageIndex.EMPTY);
   }
 
   public Manifest(
@@ -44,8 +60,19 @@ public record Manifest(
     this(catalog, takenAtMs, cluster, addresses, Map.of(), null);
   }
 
-  Manifest with(Map<String, String> fileTags) {
-    return new Manifest(catalog, takenAtMs, cluster, addresses, fileTags, only);
+  Manifest with(CatalogImage image, PageIndex index, Map<String, String> fileTags) {
+    return new Manifest(image, takenAtMs, cluster, addresses, fileTags, only, index);
+  }
+
+  /** A backup keeps a page file as it does an object. */
+  static StoredObject objectOf(PageFile file) {
+    return new StoredObject(file.name(), 0, file.length(), file.crc32c());
+  }
+
+  /** All that the stored form needs of its backup. */
+  List<StoredObject> objectsAndPages() {
+    return Stream.concat(objects().stream(), pages.files().stream().map(Manifest::objectOf))
+        .toList();
   }
 
   Coordinators coordinators() {

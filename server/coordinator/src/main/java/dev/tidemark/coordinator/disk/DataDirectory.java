@@ -74,8 +74,30 @@ public final class DataDirectory implements Closeable {
     return root.resolve("snapshot.draft");
   }
 
+  /** Where the page files are written that such a snapshot adds. */
+  public Path pagesDraft() {
+    return root.resolve("pages.draft");
+  }
+
+  /**
+   * Has every release that lacks this feature level refuse the directory before it looks at the
+   * log. Release 0.6.0 deletes the files that it does not know before it reads its snapshot, so one
+   * start by mistake would lose the page files ({@code PagedSnapshotsTest}).
+   */
+  public synchronized void shutOutBelow(int level) throws IOException {
+    byte[] saved = Files.readAllBytes(owner());
+    byte[] raised = Format.atLevel(level, Format.encode(Format.decode(saved, Owner.class)));
+    if (Format.of(saved) < Format.of(raised)) {
+      DurableFiles.replace(owner(), out -> out.write(raised));
+    }
+  }
+
+  private Path owner() {
+    return root.resolve("member");
+  }
+
   private void claim(Owner wanted) throws IOException {
-    Path file = root.resolve("member");
+    Path file = owner();
     if (!Files.exists(file)) {
       DurableFiles.replace(file, out -> out.write(Format.encode(wanted)));
     }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +66,15 @@ final class Appender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
+    machine.setLagging(this, true);
+    try {
+      replicate();
+    } finally {
+      machine.setLagging(this, false);
+    }
+  }
+
+  private void replicate() throws InterruptedException {
     while (isRunning()) {
       news.drainPermits();
       if (!shouldSendAppendEntries()) {
@@ -84,7 +92,7 @@ final class Appender extends LogAppenderBase {
           keepAlive();
           Thread.sleep(RETRY_MS);
         } else if (needsSnapshot) {
-          install(Objects.requireNonNull(machine.getLatestSnapshot()));
+          installLatest();
         } else if (append()) {
           failing = false;
           followsLog = true;
@@ -142,9 +150,11 @@ final class Appender extends LogAppenderBase {
         && getRaftLog().getNextIndex() - next <= EntryStream.MAX_ENTRIES_OUT / 8) {
       var open = new EntryStream(this, transport, confirmed);
       stream = open;
+      machine.setLagging(this, false);
       try {
         open.run();
       } finally {
+        machine.setLagging(this, true);
         stream = null;
       }
     }
@@ -264,7 +274,7 @@ final class Appender extends LogAppenderBase {
   }
 
   private void verify(SnapshotInfo snapshot) throws IOException, InterruptedException {
-    Path file = snapshot.getFiles().getFirst().getPath();
+    Path file = snapshot.getFiles().getLast().getPath();
     Supplier<Boolean> isSound =
         () -> {
           try {
@@ -278,6 +288,15 @@ final class Appender extends LogAppenderBase {
         machine.cannotRead("its snapshot", RaftLog.INVALID_LOG_INDEX);
       }
       throw new IOException(file + " is damaged or gone");
+    }
+  }
+
+  private void installLatest() throws IOException, InterruptedException {
+    SnapshotStore.Stored snapshot = machine.getStateMachineStorage().lend();
+    try {
+      install(snapshot.info());
+    } finally {
+      machine.getStateMachineStorage().returned(snapshot);
     }
   }
 

@@ -1,11 +1,12 @@
 package dev.tidemark.coordinator.log;
 
-import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.group.Attendance;
 import dev.tidemark.coordinator.log.files.AppliedMark;
 import dev.tidemark.coordinator.log.files.RatisFolder;
 import dev.tidemark.coordinator.log.files.SnapshotFile;
-import dev.tidemark.wire.DurableFiles;
+import dev.tidemark.coordinator.log.files.SnapshotFile.Preface;
+import dev.tidemark.coordinator.pages.PageIndex;
 import dev.tidemark.wire.Faults;
 import java.io.IOException;
 import java.io.PushbackInputStream;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -25,9 +27,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 
@@ -38,11 +40,8 @@ final class ReplicaMachine extends BaseStateMachine {
   /** Entries carry rows, so their number alone bounds neither the disk nor the time to restart. */
   static final long MAX_LOG_BYTES = 64 << 20;
 
-  /** What a snapshot has before the replica's state. Format 3 and earlier have no digest. */
-  private record Preface(
-      Set<String> absent, Set<String> returning, long digest, boolean inherited) {
-    static final Preface NONE = new Preface(Set.of(), Set.of(), AppliedDigests.NONE, true);
-  }
+  private static final Preface NO_PREFACE =
+      new Preface(Set.of(), Set.of(), AppliedDigests.NONE, true, PageIndex.EMPTY);
 
   private final ReplicatedState replica;
   private final RatisFolder folder;
@@ -54,7 +53,15 @@ final class ReplicaMachine extends BaseStateMachine {
   private final Parts parts = new Parts();
   private final AppliedDigests digests = new AppliedDigests();
   private final AtomicLong installs = new AtomicLong();
+
+  /** While it leads, those whose followers are not up to date. */
+  private final Set<Appender> lagging = ConcurrentHashMap.newKeySet();
+
   private long bytesSinceSnapshot;
+
+  /** Any other snapshot may take over the very page file that is bad. */
+  private boolean draftedToRenew;
+
   private volatile boolean paused;
   private volatile boolean renewing;
   private volatile boolean inherited;
@@ -65,14 +72,15 @@ final class ReplicaMachine extends BaseStateMachine {
       ReplicatedState replica,
       RatisFolder folder,
       AppliedMark mark,
-      Path snapshotDraft,
+      DataDirectory directory,
       int snapshotEvery,
       Faults faults,
       ReplicatedLog.Listener listener) {
     this.replica = replica;
     this.folder = folder;
     this.mark = mark;
-    this.snapshots = new SnapshotStore(snapshotDraft);
+    this.snapshots =
+        new SnapshotStore(directory, () -> unreadable = Optional.of("a page file of its snapshot"));
     this.snapshotEvery = snapshotEvery;
     this.faults = faults;
     this.listener = listener;
@@ -163,17 +171,29 @@ final class ReplicaMachine extends BaseStateMachine {
    */
   @Override
   public synchronized long takeSnapshot() {
-    SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
+    Optional<SnapshotStore.Stored> latest = snapshots.latest();
+    // A follower that needs seconds to get a gigabyte of pages would find the log trimmed again,
+    // and
+    // need them again, for ever (PagedSnapshotsTest). So the log stays while it is the smaller.
+    if (!lagging.isEmpty()
+        && !renewing
+        && bytesSinceSnapshot < latest.map(it -> it.pages().bytes()).orElse(0L)) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
     long entries =
-        appliedIndex() - (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
+        appliedIndex() - latest.map(it -> it.info().getIndex()).orElse(RaftLog.INVALID_LOG_INDEX);
     // Waiting until the log outweighs the snapshot keeps the cost in step with the rate of change.
     if (!snapshots.isDrafting()
         && !parts.midEntry()
         && (entries >= snapshotEvery || bytesSinceSnapshot >= MAX_LOG_BYTES)
-        && bytesSinceSnapshot >= snapshots.latestBytes()) {
+        && bytesSinceSnapshot >= latest.map(SnapshotStore.Stored::bytes).orElse(0L)) {
       draftSnapshot();
     }
     return publishSnapshot();
+  }
+
+  void setLagging(Appender appender, boolean lags) {
+    var _ = lags ? lagging.add(appender) : lagging.remove(appender);
   }
 
   /**
@@ -210,9 +230,17 @@ final class ReplicaMachine extends BaseStateMachine {
 
   private void draftSnapshot() {
     bytesSinceSnapshot = 0;
+    draftedToRenew = renewing;
+    var preface =
+        new Preface(
+            attendance.absent(),
+            attendance.returning(),
+            digests.latest(),
+            inherited,
+            PageIndex.EMPTY);
     var _ =
         snapshots
-            .draft(getLastAppliedTermIndex(), capture())
+            .draft(getLastAppliedTermIndex(), preface, replica.capture(), draftedToRenew)
             .exceptionally(
                 e -> {
                   listener.failed(new IOException("could not write a snapshot", e));
@@ -223,7 +251,7 @@ final class ReplicaMachine extends BaseStateMachine {
   private long publishSnapshot() {
     try {
       Optional<TermIndex> published = snapshots.publish();
-      if (published.isPresent()) {
+      if (published.isPresent() && draftedToRenew) {
         renewing = false;
       }
       return published.map(TermIndex::getIndex).orElse(RaftLog.INVALID_LOG_INDEX);
@@ -231,16 +259,6 @@ final class ReplicaMachine extends BaseStateMachine {
       listener.failed(new IOException("could not save a snapshot", e));
       return RaftLog.INVALID_LOG_INDEX;
     }
-  }
-
-  private DurableFiles.Writer capture() {
-    var preface =
-        new Preface(attendance.absent(), attendance.returning(), digests.latest(), inherited);
-    DurableFiles.Writer state = replica.capture();
-    return out -> {
-      Format.writePreface(preface, out);
-      state.writeTo(out);
-    };
   }
 
   /** Ratis calls this before each sync of the log, which makes it the place for fault hooks. */
@@ -304,17 +322,14 @@ final class ReplicaMachine extends BaseStateMachine {
   }
 
   private void loadSnapshot() throws IOException {
-    SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
-    if (snapshot == null) {
+    if (snapshots.latest().isEmpty()) {
       return;
     }
-    Path file = snapshot.getFile().getPath();
+    SnapshotInfo snapshot = snapshots.latest().get().info();
+    Path file = snapshots.latest().get().file();
     try (var in = new PushbackInputStream(Files.newInputStream(file))) {
-      Preface stored =
-          SnapshotFile.hasPreface(in)
-              ? Format.unpack(Format.preface(in), Preface.class)
-              : Preface.NONE;
-      replica.restore(in);
+      Preface stored = SnapshotFile.preface(in).orElse(NO_PREFACE);
+      replica.restore(stored.pages().read(snapshots.pagesInPlace()::read), in);
       attendance = new Attendance(stored.absent(), stored.returning());
       digests.restore(snapshot.getIndex(), stored.digest());
       inherited = stored.inherited() || stored.digest() == AppliedDigests.NONE;
@@ -345,6 +360,6 @@ final class ReplicaMachine extends BaseStateMachine {
 
   @Override
   public void close() {
-    snapshots.awaitDraft();
+    snapshots.awaitRest();
   }
 }

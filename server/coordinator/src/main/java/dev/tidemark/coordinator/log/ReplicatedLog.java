@@ -134,9 +134,7 @@ public final class ReplicatedLog implements Closeable {
     AppliedMark mark = Opening.open(directory, folder, roster);
     this.directory = directory;
     var news = new News();
-    machine =
-        new ReplicaMachine(
-            replica, folder, mark, directory.snapshotDraft(), snapshotEvery, faults, news);
+    machine = new ReplicaMachine(replica, folder, mark, directory, snapshotEvery, faults, news);
     attendance = new AttendanceLog(machine);
     applyLag = new ApplyLag(machine::appliedIndex, () -> NANOSECONDS.toMillis(System.nanoTime()));
     auditor = new Auditor(news, machine.digests(), roster, apart);

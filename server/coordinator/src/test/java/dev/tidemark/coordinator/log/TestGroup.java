@@ -120,7 +120,10 @@ final class TestGroup implements AutoCloseable {
   volatile boolean noPreVotes;
 
   private final Path root;
-  private final int snapshotEvery;
+
+  /** For the members that start from now on. */
+  int snapshotEvery;
+
   private int written;
 
   TestGroup(Path root, int size, int snapshotEvery) {

@@ -11,6 +11,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TailCut;
 import dev.tidemark.model.TailEntry;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.WriteLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -100,6 +101,26 @@ public record CollectionState(
         draft,
         sources,
         tail,
+        ageOffset,
+        furthest,
+        backedUp);
+  }
+
+  /** The same with other lines in its tail. */
+  public CollectionState with(WriteLog log) {
+    return new CollectionState(
+        spec,
+        placement,
+        placedAt,
+        current,
+        next,
+        superseded,
+        waiting,
+        counters,
+        checkpoints,
+        draft,
+        sources,
+        tail.with(log),
         ageOffset,
         furthest,
         backedUp);

@@ -57,6 +57,10 @@ public record Tail(
     return WriteLog.of(entries);
   }
 
+  Tail with(WriteLog other) {
+    return with(other.readAll());
+  }
+
   public boolean isEmpty() {
     return entries.isEmpty();
   }

@@ -100,6 +100,7 @@ public final class Opening {
     long end = survey.end().index();
     var mark =
         AppliedMark.create(directory.applied(), alone ? end : Math.min(end, applied.orElse(-1)));
+    FileUtils.deleteFully(directory.pagesDraft());
     Files.deleteIfExists(directory.diverged());
     Files.deleteIfExists(directory.old());
     Files.deleteIfExists(directory.acceptLoss());
@@ -158,7 +159,7 @@ public final class Opening {
   private void reduceTo(LogSurvey survey, boolean keepsTheRest) throws IOException {
     Set<Path> kept = new HashSet<>();
     if (survey.snapshot().isPresent()) {
-      kept.add(folder.putInPlace(survey.snapshot().get()));
+      kept.addAll(folder.putInPlace(survey.snapshot().get()));
     }
     for (LogSurvey.Run run : survey.runs()) {
       kept.add(run.file().close(run.oldest(), run.newest()));

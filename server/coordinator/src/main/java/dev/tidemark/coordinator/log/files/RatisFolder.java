@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.log.files;
 
+import dev.tidemark.coordinator.pages.PageFile;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The folder of Ratis's one group. {@code current} has the log files, the vote and a copy of the
- * list of seats. {@code sm} has the snapshot. One from the leader arrives in {@code tmp}, and the
- * old {@code sm} is called {@code sm.tmp...} while they are swapped.
+ * list of seats. {@code sm} has the snapshot and its page files. One from the leader arrives in
+ * {@code tmp}, and the old {@code sm} is called {@code sm.tmp...} while they are swapped.
  */
 public final class RatisFolder {
   private final Path root;
@@ -52,10 +53,20 @@ public final class RatisFolder {
     return found;
   }
 
-  Path putInPlace(SnapshotFile snapshot) throws IOException {
+  /** Returns its files. Page files are copied, so that a crash leaves it whole where it was. */
+  List<Path> putInPlace(SnapshotFile snapshot) throws IOException {
+    var files = new ArrayList<Path>();
     Path place = Files.createDirectories(snapshots).resolve(snapshot.path().getFileName());
+    for (PageFile pages : snapshot.pageFiles()) {
+      Path from = snapshot.path().resolveSibling(pages.name());
+      files.add(place.resolveSibling(pages.name()));
+      if (!from.equals(files.getLast())) {
+        DurableFiles.replace(files.getLast(), out -> Files.copy(from, out));
+      }
+    }
     DurableFiles.move(snapshot.path(), place);
-    return place;
+    files.add(place);
+    return files;
   }
 
   /**
