@@ -128,7 +128,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private CoordinatorProcess(CoordinatorConfig config) throws IOException {
     // It may take as much heap as the tails, which last about as long without the store.
-    var unarchived = new UnarchivedLog(config.planner().tailBytes(), System::currentTimeMillis);
+    var unarchived = new UnarchivedLog(config.planner().copiedBytes(), System::currentTimeMillis);
     var lease =
         new StoreLease(
             peers::exchangeNotes,

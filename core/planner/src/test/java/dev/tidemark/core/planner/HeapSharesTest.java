@@ -135,7 +135,7 @@ class HeapSharesTest {
               assertThat(rig.log.tailBytes()).isZero();
             });
 
-    assertThat((long) made * bytes).isBetween(SMALL.tailBytes() / 2, SMALL.tailBytes());
+    assertThat((long) made * bytes).isBetween(SMALL.copiedBytes() / 2, SMALL.copiedBytes());
     flush(worker, 5_000);
     draft("mine" + made, "next");
   }
@@ -177,14 +177,14 @@ class HeapSharesTest {
 
     // Each takes one tail before it is known to be blocked.
     assertThat(waiting)
-        .isBetween(SMALL.tailBytes() / 2, 2 * SMALL.tailBytes() + collections * 125_000L);
+        .isBetween(SMALL.copiedBytes() / 2, 2 * SMALL.copiedBytes() + collections * 125_000L);
 
     rig.call(new Call.Create(sleeper("shop"), 0));
     steer(new Call.CreateDraft("shop", "shop/slow", null, true, true));
-    for (long bytes = 125_000; bytes < 2 * SMALL.tailBytes(); bytes += 125_000) {
+    for (long bytes = 125_000; bytes < 2 * SMALL.copiedBytes(); bytes += 125_000) {
       append("shop", 125_000);
       flush(worker, 5_000);
-      assertThat(rig.state("shop/slow").draft().overrun()).isEqualTo(bytes > SMALL.tailBytes());
+      assertThat(rig.state("shop/slow").draft().overrun()).isEqualTo(bytes > SMALL.copiedBytes());
     }
   }
 
@@ -204,7 +204,7 @@ class HeapSharesTest {
       waiting += waitingLineBytes(draft);
     }
 
-    assertThat(waiting).isBetween(2 * SMALL.tailBytes(), 4 * SMALL.tailBytes());
+    assertThat(waiting).isBetween(2 * SMALL.copiedBytes(), 4 * SMALL.copiedBytes());
     rig.call(new Call.Create(sleeper("shop"), 0));
     steer(new Call.CreateDraft("shop", "shop/slow", null, true, true));
     append("shop", 1_000);
@@ -213,15 +213,16 @@ class HeapSharesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 50", "1, 67", "8, 53"})
+  @CsvSource({"0, 25", "1, 50", "8, 53"})
   void aTailAndItsDraftsCopiesLeaveAThirdOfTheTailsRoom(int drafts, int mostPercent) {
     rig.create("mine", 1, 1);
     IntStream.range(0, drafts).forEach(number -> draft("mine", "d" + number));
 
-    countUntil(ErrorCode.BACKLOG, 200, _ -> append("mine", 5_000));
+    countUntil(ErrorCode.BACKLOG, 250, _ -> append("mine", 5_000));
 
     assertThat(rig.log.tailBytesWithCopies())
-        .isBetween(SMALL.tailBytes() / 3, SMALL.tailBytes() * mostPercent / 100);
+        .isBetween(
+            SMALL.tailBytes() * (mostPercent - 6) / 100, SMALL.tailBytes() * mostPercent / 100);
   }
 
   @ParameterizedTest
@@ -337,7 +338,7 @@ class HeapSharesTest {
     rig.create("live", 1, 1);
     countUntil(
         ErrorCode.BACKLOG,
-        200,
+        800,
         number -> {
           rig.call(new Call.Create(sleeper("idle" + number), 0));
           rig.write("idle" + number, 10_000);

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.credit;
 
-import dev.tidemark.core.catalog.collection.Tail;
 import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.memory.TailAdmission;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -46,7 +45,7 @@ record Gates(PlannerState planner, WaitingAppends waiting) implements Credit {
 
   private void requireRoomInLog(CollectionRuntime runtime, long bytes, boolean onlyDeletes) {
     long all = planner.settings().tailBytes();
-    long own = Tail.MAX_BYTES;
+    long own = planner.settings().bytesPerTail();
     long has = runtime.state().tail().log().heapBytes() + bytes;
     int drafts = planner.catalog().draftsOf(runtime.name()).size();
     long allHave = planner.catalog().tailBytesWithCopies() + (1L + drafts) * bytes;

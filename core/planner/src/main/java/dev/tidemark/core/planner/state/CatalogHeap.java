@@ -197,7 +197,7 @@ public final class CatalogHeap {
       return;
     }
     bookChanged();
-    if (!Shares.allows(sourceBytes(state, more), sources + growth, settings.tailBytes())) {
+    if (!Shares.allows(sourceBytes(state, more), sources + growth, settings.copiedBytes())) {
       throw new TidemarkException(
           ErrorCode.NO_ROOM,
           "the coordinators have no room for another source of %s; use fewer sources, or give every coordinator a larger heap"
@@ -221,7 +221,7 @@ public final class CatalogHeap {
   public boolean hasRoomToForkTail(CollectionState state) {
     bookChanged();
     return catalog.tailBytesWithCopies() + state.tail().log().heapBytes() <= settings.tailBytes()
-        && fitsTail(state, Account::start, starts, settings.tailBytes());
+        && fitsTail(state, Account::start, starts, settings.copiedBytes());
   }
 
   /**
@@ -232,7 +232,7 @@ public final class CatalogHeap {
   public boolean hasRoomToFollow(CollectionState draft, long bytes, boolean blocked) {
     bookChanged();
     long own = accounts.getOrDefault(draft.spec().name(), Account.NONE).followed();
-    long most = settings.tailBytes();
+    long most = settings.copiedBytes();
     return own + bytes <= most
         && Shares.allows(own + bytes, followed + bytes, (blocked ? 2 : 4) * most);
   }

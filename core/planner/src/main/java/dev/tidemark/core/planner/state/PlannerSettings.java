@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner.state;
 
+import dev.tidemark.core.catalog.collection.Tail;
+
 /**
  * The planner's few choices that depend on the deployment.
  *
@@ -12,8 +14,7 @@ package dev.tidemark.core.planner.state;
 public record PlannerSettings(
     long replaceAfterMs, long epochMs, long maxSegmentBytes, long checkpointBytes) {
 
-  /** Every snapshot has the tails, and a node may have all of them on its heap too. */
-  private static final long MAX_TAIL_BYTES = 1L << 30;
+  private static final long MAX_COPIED_BYTES = 1L << 30;
 
   private static final long MIN_RECEIPTS = 1 << 20;
 
@@ -57,8 +58,24 @@ public record PlannerSettings(
     return checkpointBytes / 2;
   }
 
-  /** How much of a coordinator's heap all tails may take. */
+  /**
+   * How much of a coordinator's heap all tails may take: a quarter. A member that loads a snapshot
+   * has the old ones and the new for a moment, and they settle at half of this.
+   */
   public long tailBytes() {
-    return Math.min(checkpointBytes / 2, MAX_TAIL_BYTES);
+    return 2 * checkpointBytes;
+  }
+
+  /** How much one tail may take. A draft or a drop must be able to keep a copy of it. */
+  public long bytesPerTail() {
+    return Math.min(Tail.MAX_BYTES, copiedBytes());
+  }
+
+  /**
+   * The unit of the rooms for what is saved whole again and again: the lines that drafts copy from
+   * tails, sources' positions, and the log that waits for the archive.
+   */
+  public long copiedBytes() {
+    return Math.min(checkpointBytes / 2, MAX_COPIED_BYTES);
   }
 }
