@@ -211,6 +211,35 @@ class PreviousReleaseTest {
     cluster.processes().forEach(LocalProcess::awaitReady);
   }
 
+  @Test
+  void theOldReleaseLeavesADirectoryWithPageFilesAlone() throws IOException {
+    ClusterOptions options =
+        Clusters.named("previous-pages").arguments(Role.COORDINATOR, "--snapshot-every=5");
+    try (LocalCluster cluster = start(options);
+        TidemarkClient client = Clusters.client(cluster)) {
+      cluster.killAll();
+      install(cluster, NOW);
+      cluster.startAll();
+      finalizeUpgrade(Cli.of(cluster));
+      var shop = new Shop(client, "shop", 2);
+      cluster.process("w1").kill();
+      shop.write(40);
+      cluster.killAll();
+
+      install(cluster, previous);
+      for (LocalProcess member : cluster.processes(Role.COORDINATOR)) {
+        member.start();
+        Eventually.holds(() -> assertThat(member.isAlive()).isFalse());
+        assertThat(member.log()).content().contains("found format 7");
+      }
+      install(cluster, NOW);
+      cluster.startAll();
+      Eventually.holds(() -> shop.checkWhole(client));
+      assertThat(cluster.processes(Role.COORDINATOR))
+          .allSatisfy(member -> assertThat(member.dir().resolve("set-aside")).doesNotExist());
+    }
+  }
+
   private LocalCluster start(ClusterOptions options) throws IOException {
     Path launcher = Path.of(System.getenv("TIDEMARK_TEST_PREVIOUS"));
     LocalCluster cluster = options.release(Release.of(launcher)).start();

@@ -30,8 +30,8 @@ class TailOutageTest {
   private static final FaultPlan NO_STORE =
       new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "error=1", Map.of());
 
-  /** The most that one tail may have. */
-  private static final double BOUND = 48 << 20;
+  /** The most that one tail may have: a sixteenth of the heap. */
+  private static final double BOUND = 16 << 20;
 
   @TempDir Path scratch;
 
@@ -42,6 +42,7 @@ class TailOutageTest {
         .memory(1L << 30)
         .store(Clusters.emptyDir(name).resolve("objects").toString())
         .faultHooks(true)
+        .jvmFlags(Role.COORDINATOR, "-Xmx256m")
         .arguments(Role.COORDINATOR, "--snapshot-every=20")
         .start();
   }
@@ -138,10 +139,7 @@ class TailOutageTest {
       }
       assertThat(reply.json().at("/error/retryable").asBoolean()).as(reply.body()).isTrue();
 
-      double least = BOUND / (drafted ? 3 : 2); // A draft's copy counts too.
-      assertThat(bytesInLog(cluster))
-          .as(reply.body())
-          .isBetween(least, drafted ? BOUND / 2 : BOUND);
+      assertThat(bytesInLog(cluster)).as(reply.body()).isBetween(BOUND * 0.8, BOUND);
 
       cluster.processes(Role.WORKER).forEach(worker -> worker.setFaults(FaultPlan.NONE));
       Eventually.holds(() -> assertThat(bytesInLog(cluster)).isLessThan(1 << 20));

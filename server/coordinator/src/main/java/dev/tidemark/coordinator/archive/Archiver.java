@@ -215,7 +215,11 @@ public final class Archiver implements KeptStates {
     heard.ifPresent(log::abandon);
     var generation = new Generation(all.highestNumber() + 1, host.cluster(), historyAfter(own));
     if (historyMs > 0 && !own.only(generation::sharesHistoryWith).snapshots().isEmpty()) {
-      finish(own.only(own.snapshots().getLast().generation()::equals));
+      Generation last = own.snapshots().getLast().generation();
+      // A later claim's snapshot may yet arrive, and would hide the entries that were added here.
+      if (own.endsWith(last)) {
+        finish(own.only(last::equals));
+      }
     }
     var _ = reserve.put(generation.claimKey(), CLAIM, null);
     long oldestUpload = host.confirmLead();

@@ -17,6 +17,7 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.ArchiveEnd;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +58,34 @@ class ArchiveTest {
 
   private void flipABitOf(String key) {
     Objects.requireNonNull(store.files.get(key))[3] ^= 1;
+  }
+
+  @Test
+  void aFirstSnapshotThatArrivesLateHidesNoEntry() throws IOException {
+    var kept = new ArchivingGroup(Duration.ofHours(1), 1 << 20);
+    kept.create("shop");
+    kept.second();
+    UnarchivedLog log = kept.leader().unarchived;
+    log.abandon(log.progress().orElseThrow().generation());
+    var late = new ArrayList<ArchiveRequest>();
+    kept.network =
+        request -> {
+          if (request instanceof ArchiveRequest.Put put && put.key().matches("hist.*snapshot.*")) {
+            late.add(request);
+            throw new IOException("timed out");
+          }
+          return kept.store.serve(request);
+        };
+    for (int attempt = 0; attempt < 2; attempt++) {
+      kept.append("shop");
+      assertThatThrownBy(kept::second).hasMessage("timed out");
+    }
+    var keptReader = new ArchiveReader(kept.store);
+    long before = keptReader.read(ArchiveReader.Wanted.LATEST).image().position();
+
+    var _ = kept.store.serve(late.getFirst());
+    assertThat(keptReader.read(ArchiveReader.Wanted.LATEST).image().position())
+        .isGreaterThanOrEqualTo(before);
   }
 
   @Test
