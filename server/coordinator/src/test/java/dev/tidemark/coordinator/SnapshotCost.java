@@ -107,10 +107,12 @@ class SnapshotCost {
   }
 
   private Network byName(Network network) {
-    return (address, request, timeoutMs) ->
-        sockets.get(address) instanceof String socket
-            ? network.ask(socket, request, timeoutMs)
-            : CompletableFuture.failedFuture(new IOException(address + " is down"));
+    return (address, request, timeoutMs) -> {
+      String socket = sockets.get(address);
+      return socket == null
+          ? CompletableFuture.failedFuture(new IOException(address + " is down"))
+          : network.ask(socket, request, timeoutMs);
+    };
   }
 
   @Test

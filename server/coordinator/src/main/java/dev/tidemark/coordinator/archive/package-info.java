@@ -13,9 +13,9 @@
  *       while the archive cannot be written, and it keeps some room in reserve to record a drop in
  *       a full store. If its own files are deleted, the leader begins it again.
  *   <li>By default only the latest state is kept. The archive then has two snapshots and the log
- *       since the older one, which is up to about ten times the size of a snapshot, or 16 MiB.
- *       Deleted and dropped rows of small writes stay in it until two more snapshots have been
- *       taken.
+ *       since the older one, which is up to about ten times the size of a snapshot, or 16 MiB. Each
+ *       has page files of up to twice its tails. Deleted and dropped rows of small writes stay in
+ *       it until two more snapshots have been taken.
  *   <li>With {@code --history}, the store also keeps that long's log and snapshots, and every file
  *       that was replaced or dropped in it. They go up to an hour and a half after that.
  *   <li>Through an outage of the store, each coordinator holds the unwritten log in up to a

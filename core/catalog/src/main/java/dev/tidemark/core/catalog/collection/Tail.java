@@ -42,7 +42,8 @@ public record Tail(
   public record Measure(ShardSet shards, long through, double ratio) {}
 
   /**
-   * The most heap of one. A new copy is sent the whole tail, and a checkpoint has it as one object.
+   * The most of one, whatever the heap. A new copy is sent the whole tail, and a checkpoint has it
+   * as one object.
    */
   public static final long MAX_BYTES = 48 << 20;
 

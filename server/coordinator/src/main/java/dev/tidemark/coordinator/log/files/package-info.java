@@ -2,9 +2,9 @@
  * The log's files as Ratis 3.3.0 lays them out, and how a member checks them before it starts.
  *
  * <p>It belongs to one member of one cluster. {@code raft/} holds the log, the vote and the latest
- * snapshot of the catalog, {@code applied} says how far that log went, and {@code member} and
- * {@code roster} say whose it is. Entries, snapshots and backups begin with a format number. A
- * release opens all earlier formats, and refuses later ones.
+ * snapshot of the catalog with its page files, {@code applied} says how far that log went, and
+ * {@code member} and {@code roster} say whose it is. Entries, snapshots and backups begin with a
+ * format number. A release opens all earlier formats, and refuses later ones.
  *
  * <p>At every start a member checks its files. It keeps the newest sound snapshot and the unbroken
  * entries after it. A kill or a power cut never keeps it from starting.
@@ -14,8 +14,8 @@
  *       told is saved.
  *   <li>Any other bad end, past all that it is known to have saved: It catches up. It goes on
  *       without that end, and numbers jump as after a restore.
- *   <li>That a saved entry or its snapshot is damaged or gone: It catches up, and until then counts
- *       as empty. It refuses to start, and changes nothing.
+ *   <li>That a saved entry, its snapshot or a page file is damaged or gone: It catches up, and
+ *       until then counts as empty. It refuses to start, and changes nothing.
  * </ul>
  *
  * <p>If a lone coordinator refuses, put its files back as they last were, or restore from the
