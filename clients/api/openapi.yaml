@@ -2552,7 +2552,7 @@ components:
           $ref: '#/components/schemas/Count'
         failed_free_bytes: {$ref: '#/components/schemas/Count'}
         copies: {type: integer}
-        load: {description: The share of its cores that searches use., type: number}
+        load: {description: "The share of the cores it really gets that searches ask for, with those that wait or are refused. Over 1 it is overloaded.", type: number}
 
     Coordinators:
       type: array

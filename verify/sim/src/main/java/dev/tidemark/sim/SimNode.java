@@ -59,6 +59,9 @@ final class SimNode extends Peer {
   /** The share of appends that wait for another thread. */
   double busy;
 
+  /** The share of its cores that its machine really gives it. */
+  double coreShare = 1;
+
   /** The objects in its cache, which outlives the process. */
   final Set<StoredObject> disk = new HashSet<>();
 
@@ -131,6 +134,10 @@ final class SimNode extends Peer {
     return life().waiting;
   }
 
+  SimCores cores() {
+    return life().cores;
+  }
+
   NodeMemory memory() {
     return life().memory;
   }
@@ -141,6 +148,7 @@ final class SimNode extends Peer {
 
   /** All that one start of the process has. */
   private final class Life implements ViewKeeper.Io<View>, QueryRouter.Io, WaitingSearches.Io {
+    final SimCores cores = new SimCores(sim, SimNode.this);
     final WaitingSearches waiting =
         new WaitingSearches(this, (long) name.hashCode() << 40 | incarnation() << 24);
     final NodeMemory memory = new NodeMemory(info);
@@ -441,7 +449,7 @@ final class SimNode extends Peer {
 
     @Override
     public int backlog(String collection) {
-      return 0;
+      return Math.min(cores.backlog(), SimCores.IN_THE_POOL);
     }
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One search of every shard, from its client through the entry to the nodes and back. */
@@ -44,6 +45,9 @@ final class SimSearch implements Caller<SimSearch.Found> {
 
   /** The CPU time that it adds to its collection's heat on each node. */
   long micros = 100;
+
+  /** With this it takes its nodes' cores instead, and may have to wait for them. */
+  SimCores.@Nullable Price price;
 
   Consumer<Answer<Found>> then = _ -> {};
 
@@ -76,8 +80,31 @@ final class SimSearch implements Caller<SimSearch.Found> {
 
   SimSearch start() {
     SimNode at = entry;
-    at.handle(() -> at.entry().search(collection, read, Timing.MAX_DEADLINE_MS, this, at.nowMs()));
+    Runnable search =
+        () -> at.entry().search(collection, read, Timing.MAX_DEADLINE_MS, this, at.nowMs());
+    at.handle(() -> inTurn(at, SimCores.Price::call, search, this::refuse));
     return this;
+  }
+
+  /** Runs {@code work} once the node has a core for it, and has paid for taking it in. */
+  private void inTurn(
+      SimNode node,
+      ToLongFunction<SimCores.Price> intake,
+      Runnable work,
+      Consumer<TidemarkException> refuse) {
+    if (price == null) {
+      work.run();
+      return;
+    }
+    long cost = intake.applyAsLong(price);
+    Runnable start =
+        () -> {
+          var _ = node.cores().use(cost);
+          work.run();
+        };
+    if (!node.cores().offer(collection, cost + price.engine(), start)) {
+      refuse.accept(new TidemarkException(ErrorCode.OVERLOADED, "too many wait on " + node));
+    }
   }
 
   boolean ended() {
@@ -95,13 +122,20 @@ final class SimSearch implements Caller<SimSearch.Found> {
     long life = entry.incarnation();
     Consumer<Runnable> back =
         reply -> sim.network.send(to, entry, () -> entry.handleIn(life, reply));
+    if (price != null && to.name.equals(entry.name)) {
+      serveOnceOpen(to, ask, reply -> to.after(0, reply));
+      return;
+    } else if (price != null) {
+      var _ = entry.cores().use(price.message());
+    }
+    Consumer<TidemarkException> refuse = why -> back.accept(() -> ask.failed(why));
     Runnable arrival =
         () -> {
           if (to.up()) {
-            to.handle(() -> serveOnceOpen(to, ask, back));
+            Runnable serve = () -> serveOnceOpen(to, ask, back);
+            to.handle(() -> inTurn(to, SimCores.Price::message, serve, refuse));
           } else {
-            var refused = new TidemarkException(ErrorCode.UNAVAILABLE, to + " is down");
-            back.accept(() -> ask.failed(refused));
+            refuse.accept(new TidemarkException(ErrorCode.UNAVAILABLE, to + " is down"));
           }
         };
     entry.after(sendMs, () -> sim.network.send(entry, to, arrival));
@@ -124,7 +158,8 @@ final class SimSearch implements Caller<SimSearch.Found> {
           part -> {
             parts.put(ask.views().indexOf(views), part);
             if (parts.size() == ask.views().size()) {
-              back.accept(() -> ask.answered(List.copyOf(parts.values()), 0));
+              int backlog = node.cores().backlog();
+              back.accept(() -> ask.answered(List.copyOf(parts.values()), backlog));
             }
           };
       try {
@@ -147,13 +182,15 @@ final class SimSearch implements Caller<SimSearch.Found> {
   private void read(SimNode node, SliceAt<View> held, SliceId views, Consumer<Part<Found>> then) {
     PinnedSnapshot<View> slice = held.slice();
     node.memory().reading(slice, 1);
+    long engine = price == null ? 0 : price.engine() * views.shards().size() / slice.spec().shards();
+    long spent = price == null ? micros : engine + price.message();
     node.after(
-        readMs,
+        price == null ? readMs : node.cores().use(engine),
         () -> {
           View view = held.opened().at(held.length());
           var found = new Found(view.digest(views.shards()), slice.pieces(), view.tail());
           Part<Found> part = slice.part(node.name, views.shards(), found);
-          slice.spent(micros);
+          slice.spent(spent);
           node.memory().reading(slice, -1);
           slice.release();
           then.accept(part);

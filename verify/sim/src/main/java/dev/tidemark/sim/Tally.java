@@ -31,6 +31,9 @@ final class Tally {
   /** The simulated CPU time of all opens. */
   long openMicros;
 
+  /** That of all searches which have a price. */
+  long searchMicros;
+
   /** Real time spent inside the planner. Nothing in the run depends on it. */
   long plannerNanos;
 

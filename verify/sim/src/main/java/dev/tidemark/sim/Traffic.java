@@ -3,7 +3,9 @@ package dev.tidemark.sim;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.entry.Read;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Random searches of every kind: plain, with a version, slow, and through pinned cursors. */
 final class Traffic {
@@ -17,6 +19,12 @@ final class Traffic {
 
   /** The CPU time that each one claims. */
   long micros = 100;
+
+  /** With this they take their nodes' cores instead, and may have to wait. */
+  SimCores.@Nullable Price price;
+
+  /** Is given each search as it starts. */
+  Consumer<SimSearch> watch = _ -> {};
 
   private boolean stopped;
 
@@ -54,7 +62,9 @@ final class Traffic {
     search.sendMs = dice.chance(stalls) ? dice.spread(10, 3_000) : 0;
     search.readMs = dice.chance(stalls) ? dice.spread(10, 5_000) : 1;
     search.micros = micros;
+    search.price = price;
     page(search);
+    watch.accept(search);
   }
 
   /** Runs a search, and follows its cursor for a while if it opens one. */

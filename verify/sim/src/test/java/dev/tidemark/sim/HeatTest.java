@@ -7,6 +7,7 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -46,6 +47,70 @@ class HeatTest extends FullCluster {
     figure("copies before and after", List.of(before, copies()));
     assertThat(shardsInOne(NodeInfo::zone)).isZero();
     assertNoSearchWasRefused();
+  }
+
+  /** Each is the next to turn hot, while the last still has its copies. */
+  @Test
+  void searchesThatRiseToFourNodesWorthBesideAFeedAreAllAnsweredAgainWithinThreeSeconds() {
+    addNodes(NODES, 3);
+    load(0.833, true);
+    run(10 * SECOND);
+    sim.store.slow = true;
+    sim.client.appends = true;
+    // A small cell's reserve does not hold the largest whole, on four nodes at once.
+    long most = NODES < 100 ? BUDGET / 8 : BUDGET / 4;
+    List<String> largest =
+        names.stream()
+            .filter(name -> sizes.get(name) <= most)
+            .sorted(Comparator.comparing(sizes::get).reversed())
+            .limit(3)
+            .toList();
+
+    for (String name : largest) {
+      long endMs = sim.clock.nowMs() + 5 * SECOND;
+      sim.repeatUntil(
+          () -> sim.clock.nowMs() > endMs,
+          100,
+          () -> write(name, IntStream.of(100_000 + sim.dice.between(0, 39)), 40 * Row.BYTES));
+      long troubledMs = flood(name, 4, 5 * SECOND);
+      figure("ms until all searches of " + name + " are answered in time", troubledMs);
+      assertThat(troubledMs).isBetween(1L, 3 * SECOND);
+    }
+    assertThat(sim.tally.refusedWrites).isZero();
+  }
+
+  @Test
+  void nodesThatGetFewOfTheirCoresAreHotAlthoughTheirSearchesTakeLittleCpu() {
+    cluster(6, GB);
+    collection(SHOP, 4, 2, MB);
+    sim.state(SHOP).placement().entries().forEach(node -> sim.node(node).coreShare = 0.1);
+
+    long troubledMs = flood(SHOP, 0.3, 8 * SECOND);
+
+    assertThat(placed(SHOP)).isGreaterThan(2);
+    assertThat(troubledMs).isLessThan(4 * SECOND);
+  }
+
+  /**
+   * Searches with so many nodes' worth of cores. It returns how long after the first the last one
+   * began that was refused, or took over half a second.
+   */
+  private long flood(String name, double nodes, long forMs) {
+    long startMs = sim.clock.nowMs();
+    var troubled = new HashMap<SimSearch, Long>();
+    Traffic traffic = keepSearching(4, name);
+    traffic.price = SimCores.Price.of((long) (nodes * 8 * 4_000));
+    traffic.watch =
+        search -> {
+          long beganMs = sim.clock.nowMs();
+          troubled.put(search, beganMs - startMs);
+          search.then =
+              _ -> troubled.compute(search, (_, at) -> sim.clock.nowMs() > beganMs + 500 ? at : null);
+        };
+    run(forMs);
+    traffic.stop();
+    run(SECOND);
+    return troubled.values().stream().mapToLong(Long::longValue).max().orElse(0);
   }
 
   @Test

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalCollection<S> {
 
   final String name;
-  final AtomicLong spentMicros = new AtomicLong();
-  final AtomicLong usualMicros = new AtomicLong();
+  final HeatMeter.Demand demand;
   final LocalTail<S> tail;
   private final Snapshots<S> snapshots;
   final ViewKeeper<S> keeper;
@@ -56,6 +54,7 @@ final class LocalCollection<S> {
   LocalCollection(String name, ViewKeeper<S> keeper, ResidentLedger ledger, QueryRouter entry) {
     this.name = name;
     this.keeper = keeper;
+    this.demand = keeper.heat.open();
     this.ledger = ledger;
     this.snapshots = new Snapshots<>(this, keeper.io, ledger, account);
     this.tail = new LocalTail<>(this, keeper, ledger, snapshots);

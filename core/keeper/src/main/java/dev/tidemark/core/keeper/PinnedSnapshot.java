@@ -203,14 +203,12 @@ public final class PinnedSnapshot<S> {
   /** Adds a search's CPU time to its collection's heat and usage. */
   public void spent(long micros) {
     owner.collection().keeper.usage().spent(spec(), micros);
-    owner.collection().spentMicros.addAndGet(micros);
-    owner.collection().keeper.heat.spentMicros.addAndGet(micros);
-    owner.collection().usualMicros.updateAndGet(usual -> usual + (micros - usual) / 16);
+    owner.collection().demand.served(micros);
   }
 
   /** The CPU time that its collection's searches have lately taken here, on average. */
   public long usualMicros() {
-    return owner.collection().usualMicros.get();
+    return owner.collection().demand.usualMicros();
   }
 
   /** Gives back a reference, from any thread. */

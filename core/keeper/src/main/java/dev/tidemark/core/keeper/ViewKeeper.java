@@ -571,10 +571,10 @@ public final class ViewKeeper<S> {
     }
   }
 
-  /** As {@link PinnedSnapshot#usualMicros}, or 0 if it holds nothing of the collection. */
-  public long usualMicros(String collection) {
+  /** Where a collection's heat is counted, unless it holds nothing of it. Any thread may ask. */
+  public HeatMeter.@Nullable Demand demandOf(String collection) {
     LocalCollection<S> local = published.get(collection);
-    return local == null ? 0 : local.usualMicros.get();
+    return local == null ? null : local.demand;
   }
 
   public UsageMeter usage() {

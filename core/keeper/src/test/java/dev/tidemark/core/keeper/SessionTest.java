@@ -13,7 +13,6 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,12 +89,5 @@ class SessionTest {
     assertThat(node.sent(FromPeer.Hello.class)).isEmpty();
     node.pass(Timing.TICK_MS);
     assertThat(hello().last()).isEqualTo(node.session);
-  }
-
-  @Test
-  void heatIsTheCpuTimeOfTheLastSecond() {
-    node.search(1).spent(6_000);
-    node.pass(1_200);
-    assertThat(node.report().heat()).isEqualTo(Map.of("shop", 5_000L));
   }
 }

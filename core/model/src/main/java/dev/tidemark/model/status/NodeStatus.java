@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One query node, as it last reported.
  *
  * @param reserveBytes the part of the budget that growth may not use
- * @param load the share of its cores that searches use
+ * @param load the share of its cores that searches ask for, which is over 1 in an overload
  * @param safeToStop whether every shard that it holds has an in-sync copy on another node, which
  *     must also be warm and have the cores to spare if this one is serving searches
  * @param cell null for a cluster on its own

@@ -12,6 +12,8 @@ import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How many copies a hot collection gets, where, and for how long. Nodes have eight cores. */
 class HeatCopiesTest {
@@ -124,7 +126,7 @@ class HeatCopiesTest {
   }
 
   @Test
-  void theRestOfACopyGoesWithAPartThatItHasLost() {
+  void aCopyThatLosesPartsGetsNoSmallerOnesAndGoesOnceUnderHalfIsLeft() {
     start(1);
     rig.write("hot", 9 * MB);
     rig.addNodes(4, 100 * MB);
@@ -134,7 +136,29 @@ class HeatCopiesTest {
 
     rig.call(new Call.Drain("n2", true));
     search(0.81, 2_000);
+    assertThat(rig.state("hot").placement().entries()).containsExactly("n1", "n3", "n4", "n5");
 
+    rig.call(new Call.Drain("n3", true));
+    search(0.81, 2_000);
+    assertThat(rig.state("hot").placement().entries()).containsExactly("n1", "n4", "n5");
+    rig.call(new Call.Drain("n4", true));
+    search(0.81, 2_000);
+    assertThat(rig.state("hot").placement().entries()).containsExactly("n1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70, 1", "100, 3"})
+  void anOverloadedCollectionGetsAsMuchOfACopyAsFitsIfThatIsHalf(long budget, int entries) {
+    start(1);
+    rig.write("hot", 9 * MB);
+    rig.addNodes(2, budget * MB);
+    search(0.81, 2_000);
+    long revision = rig.log.revision();
+    search(0.81, 5_000);
+
+    assertThat(rig.state("hot").placement().entries()).hasSize(entries);
+    assertThat(rig.log.revision()).isEqualTo(revision);
+    search(0.1, 62_000);
     assertThat(rig.state("hot").placement().entries()).hasSize(1);
   }
 
@@ -146,7 +170,7 @@ class HeatCopiesTest {
     search(0.81, 2_000);
     assertThat(copies()).isOne();
 
-    rig.addNodes(2, 130 * MB);
+    rig.addNodes(2, 140 * MB);
     search(0.81, 2_000);
     assertThat(copies()).isEqualTo(2);
     assertThat(rig.state("hot").placement().serving().size()).isLessThanOrEqualTo(6);

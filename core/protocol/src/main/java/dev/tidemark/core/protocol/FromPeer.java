@@ -32,7 +32,8 @@ public sealed interface FromPeer {
    * @param emptied collections of which it now holds nothing at all, not even an unfreed object
    * @param directoryRevision the {@link DirectoryUpdate#revision} that it has, or 0
    * @param heat about once a second, the CPU microseconds per second that each collection's
-   *     searches took here, leaving out idle ones. It comes sooner from a node that is hot.
+   *     searches ask for here, as if the node got all its cores, and leaving out idle ones. It may
+   *     be more than the node has. It comes sooner from a node that is hot.
    * @param warming whether it is still compiling the code that its work runs on
    * @param catchingUp whether it has yet to load the copies that it was given when it started
    * @param pinnedLineBytes what the lines of flushed tail entries take, which only a superseded
@@ -52,7 +53,7 @@ public sealed interface FromPeer {
       Phase phase,
       long pinnedLineBytes)
       implements FromPeer {
-    /** A node is hot when searches use this share of its cores. */
+    /** A node is hot when searches ask for this share of its cores. */
     public static final double HOT_SHARE = 0.4;
 
     /** One of a node that is in service. */

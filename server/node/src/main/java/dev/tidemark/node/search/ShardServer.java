@@ -5,6 +5,7 @@ import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.keeper.SliceAt;
+import dev.tidemark.core.keeper.HeatMeter;
 import dev.tidemark.core.keeper.UsageMeter;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Lease;
@@ -108,8 +109,21 @@ public final class ShardServer implements Turns.Cores {
   }
 
   @Override
-  public long usualMicros(String collection) {
-    return keeper.usualMicros(collection);
+  public long arrived(String collection) {
+    HeatMeter.Demand demand = keeper.demandOf(collection);
+    if (demand == null) {
+      return 0;
+    }
+    demand.arrived();
+    return demand.usualMicros();
+  }
+
+  @Override
+  public void started(String collection, long waitedMs) {
+    HeatMeter.Demand demand = keeper.demandOf(collection);
+    if (demand != null) {
+      demand.started(waitedMs);
+    }
   }
 
   /**

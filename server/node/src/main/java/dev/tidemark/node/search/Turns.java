@@ -44,8 +44,13 @@ final class Turns {
   interface Cores {
     boolean haveRoomFor(String collection);
 
-    /** The CPU time that the collection's searches take here, or 0 if they run elsewhere. */
-    long usualMicros(String collection);
+    /**
+     * Is told of every search, also of one that is then refused. It returns the CPU time that the
+     * collection's searches take here, or 0 if they run elsewhere.
+     */
+    long arrived(String collection);
+
+    void started(String collection, long waitedMs);
   }
 
   /** What to do next after a turn. */
@@ -70,7 +75,7 @@ final class Turns {
   }
 
   void add(String collection, Waiter waiter) {
-    long micros = Math.max(LEAST_MICROS, cores.usualMicros(collection));
+    long micros = Math.max(LEAST_MICROS, cores.arrived(collection));
     if (isFull(collection, micros)) {
       refusals.add(
           waiter,
@@ -105,7 +110,9 @@ final class Turns {
     for (; tenant != null && nowNanos < endNanos; tenant = next()) {
       long startNanos = nowNanos;
       Queued next = queue.start(tenant);
-      next.waiter().start(TimeUnit.NANOSECONDS.toMillis(startNanos - next.sinceNanos()));
+      long waitedMs = TimeUnit.NANOSECONDS.toMillis(startNanos - next.sinceNanos());
+      cores.started(tenant.collection, waitedMs);
+      next.waiter().start(waitedMs);
       nowNanos = clock.getAsLong();
       queue.finished(tenant, nowNanos - startNanos);
     }

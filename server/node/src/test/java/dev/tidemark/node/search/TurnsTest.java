@@ -23,6 +23,8 @@ class TurnsTest implements Turns.Cores {
   private final List<String> started = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
   private long lastWaitMs;
+  private long countedWaitMs;
+  private int unserved;
 
   @Override
   public boolean haveRoomFor(String collection) {
@@ -30,8 +32,15 @@ class TurnsTest implements Turns.Cores {
   }
 
   @Override
-  public long usualMicros(String collection) {
+  public long arrived(String collection) {
+    unserved++;
     return usualMicros;
+  }
+
+  @Override
+  public void started(String collection, long waitedMs) {
+    unserved--;
+    countedWaitMs = waitedMs;
   }
 
   private void add(String collection, int searches) {
@@ -69,6 +78,17 @@ class TurnsTest implements Turns.Cores {
       next = turns.take();
     }
     return next;
+  }
+
+  @Test
+  void searchesThatWaitOrAreRefusedCountAsHeat() {
+    add("shop", 1_100);
+    assertThat(unserved).isEqualTo(1_100);
+
+    drain();
+
+    assertThat(unserved).isPositive().isEqualTo(refused.size());
+    assertThat(countedWaitMs).isPositive().isEqualTo(lastWaitMs);
   }
 
   @Test

@@ -34,7 +34,7 @@ record Briefing(
    * @param lacking the most that a waiting change or copy lacks there for good
    * @param awaited what a restore that was refused is to get there
    * @param cornered whether it has long lacked room for a shard's only copy, or for any compaction
-   * @param heat by collection, the CPU microseconds a second that its searches take
+   * @param heat by collection, the CPU microseconds a second that its searches ask for
    * @param wakeRoom what its lines are lowered by, for all but on-demand collections
    */
   record NodeView(

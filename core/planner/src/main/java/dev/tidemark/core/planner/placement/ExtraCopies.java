@@ -28,7 +28,13 @@ final class ExtraCopies {
   /** The hot collections whose next copy fits nowhere. */
   private final Set<CollectionPlan> lackingRoom = new HashSet<>();
 
-  /** Whether this answer has dropped a copy. */
+  /**
+   * Whether this answer has dropped a copy that was no longer wanted, and whether the last did.
+   * Only the next briefing shows its room as free, and copies that were placed before that were cut
+   * into parts beside it.
+   */
+  private boolean frees;
+
   private boolean freed;
 
   ExtraCopies(Cluster cluster, Heat heat) {
@@ -42,7 +48,8 @@ final class ExtraCopies {
    */
   Set<CollectionPlan> review() {
     Set<CollectionPlan> concerned = heat.review(!lackingRoom.isEmpty());
-    freed = false;
+    freed = frees;
+    frees = false;
     concerned.forEach(this::trim);
     lackingRoom.removeIf(each -> heat.wantedCopies(each) <= each.placedCopies());
     return concerned;
@@ -53,7 +60,7 @@ final class ExtraCopies {
    * some came free.
    */
   void adjust(CollectionPlan collection, boolean round) {
-    if (round || freed || !lacksRoom(collection)) {
+    if (!frees && (round || freed || !lacksRoom(collection))) {
       lackingRoom.remove(collection);
       if (!add(collection)) {
         lackingRoom.add(collection);
@@ -71,9 +78,9 @@ final class ExtraCopies {
   }
 
   /**
-   * Drops the extra copies that are in trouble, and then the newest while there are too many. The
-   * rest of a copy goes with a part that it has lost. Filling such gaps with ever smaller parts
-   * gave four copies two dozen entries ({@code HeatCopiesTest}).
+   * Drops the extra copies that are in trouble, and then the newest while there are too many. What
+   * is left of a copy that has lost parts goes too, unless it {@linkplain #isWorthItsMessages is
+   * worth keeping}.
    */
   void trim(CollectionPlan collection) {
     if (collection.asked().size() == collection.serving().size()) {
@@ -82,7 +89,7 @@ final class ExtraCopies {
     var staying = new ArrayList<>(collection.serving());
     var dropped = new ArrayList<Copy>();
     for (boolean troubled : List.of(true, false)) {
-      int complete = troubled ? 0 : Coverage.of(staying).fewest(collection.spec().allShards());
+      int complete = troubled ? 0 : worthKeeping(collection, staying);
       for (Copy copy : List.copyOf(staying.reversed())) {
         NodePlan node = cluster.node(copy);
         int wanted =
@@ -100,9 +107,24 @@ final class ExtraCopies {
       }
     }
     if (!dropped.isEmpty()) {
+      frees |= heat.wantedCopies(collection) < collection.placedCopies();
       cluster.propose(collection, dropped, false);
-      freed = true;
     }
+  }
+
+  /** How many copies these come to, with a last one that may lack some shards. */
+  private static int worthKeeping(CollectionPlan collection, List<Copy> copies) {
+    Coverage coverage = Coverage.of(copies);
+    int whole = coverage.fewest(collection.spec().allShards());
+    return isWorthItsMessages(collection, coverage.atLeast(whole + 1)) ? whole + 1 : whole;
+  }
+
+  /**
+   * A copy of half the shards takes half of each search off the others, which is more than asking
+   * it costs them. That is often all that fits in a small, full cell.
+   */
+  private static boolean isWorthItsMessages(CollectionPlan collection, ShardSet shards) {
+    return 2 * shards.size() >= collection.spec().shards();
   }
 
   /** Only copies that are in no trouble count, or an extra one could be a shard's last good one. */
@@ -153,18 +175,31 @@ final class ExtraCopies {
       // Later waves leave room for the first wave of the next collection to turn hot (HeatTest).
       boolean later = placed >= first;
       ToLongFunction<NodePlan> room =
-          node ->
-              Room.OPTIONAL.on(node) - collection.forWrites(all) - (later ? node.view().step() : 0);
+          node -> roomFor(collection, node) - (later ? node.view().step() : 0);
       // A collection that has cooled gives up its room first, which may take a whole copy.
       boolean splits = placed < heat.wantedEvenIfSplit(collection) && !heat.anyHasCooled();
-      int maxParts = splits ? MAX_PARTS : 1;
+      // Filling gaps with ever smaller parts gave four copies two dozen entries (HeatCopiesTest).
+      int maxParts = splits && lacking.equals(all) ? MAX_PARTS : 1;
       List<Copy> parts = parts(collection, lacking, maxParts, targets(collection), room);
-      if (parts.isEmpty()) {
+      ShardSet found = Copy.shardsOf(parts);
+      if (found.equals(lacking) || (maxParts > 1 && isWorthItsMessages(collection, found))) {
+        cluster.propose(collection, parts, false);
+      }
+      if (!found.equals(lacking)) {
         return false;
       }
-      cluster.propose(collection, parts, false);
     }
     return true;
+  }
+
+  /**
+   * A large segment's slot may lie in the headroom. One that was larger still had its copy placed,
+   * turned down by the ledger and dropped twice a second ({@code HeatCopiesTest}).
+   */
+  private static long roomFor(CollectionPlan collection, NodePlan node) {
+    ShardSet all = collection.spec().allShards();
+    long slot = Math.max(0, node.slotGrowth(collection, all) - node.view().step());
+    return Room.OPTIONAL.on(node) - collection.forWrites(all) - slot;
   }
 
   /** The nodes without the collection, those on calm machines that have none of it first. */
@@ -182,8 +217,8 @@ final class ExtraCopies {
   }
 
   /**
-   * A whole copy if a node has room for one, else the longest runs that fit the roomiest nodes, or
-   * none. A run takes in all the shards of its last segment, since those weigh nothing more.
+   * A whole copy if a node has room for one, else the longest runs that fit the roomiest nodes,
+   * as far as they go. A run takes in all the shards of its last segment, since those weigh nothing more.
    */
   private static List<Copy> parts(
       CollectionPlan collection,
@@ -202,12 +237,12 @@ final class ExtraCopies {
               .or(() -> left.stream().max(Comparator.comparingLong(room)))
               .orElse(null);
       if (node == null || parts.size() == maxParts) {
-        return List.of();
+        return parts;
       }
       ShardSet run =
           CollectionPlan.longestRun(rest, room.applyAsLong(node), false, collection::planned);
       if (collection.planned(run) > room.applyAsLong(node)) {
-        return List.of();
+        return parts;
       }
       left.remove(node);
       parts.add(new Copy(node.id(), run));

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * their measurements.
  */
 final class Heat {
-  /** A node whose searches use this share of its cores sheds load, if the others are calmer. */
+  /** A node whose searches ask for this share of its cores sheds load, if the others are calmer. */
   private static final double HOT = FromPeer.Report.HOT_SHARE;
 
   private static final double ABOVE_MEAN = 1.3;
@@ -32,9 +32,16 @@ final class Heat {
    * A search that uses a split copy takes about three times the CPU, most of it for messages. So
    * copies are split only if those asked for would be this busy alone. Counting extra ones too
    * would let the order of the first reports decide. The first wave is split until no node is hot,
-   * and later ones only until none is this busy.
+   * and later ones only until all searches can be answered.
    */
   private static final double OVERLOADED = 0.8;
+
+  /**
+   * Later waves are split only once a collection has been hot for so long. Until the first has
+   * worked off the backlog, nodes pass searches to and fro and read half as much again. Copies that
+   * were split for such a reading prolonged the overload ({@code HeatTest}).
+   */
+  private static final long SETTLE_MS = 3_000;
 
   private static final long PERIOD_MS = 30_000;
   private static final int MAX_COPIES = 32;
@@ -172,7 +179,8 @@ final class Heat {
     int most = Math.min(nodes, worthMaking(collection));
     boolean overloaded = load / collection.copies() > OVERLOADED;
     int copies = Math.min(copiesFor(load, WARM), most);
-    int evenIfSplit = overloaded ? Math.min(evenIfSplit(collection, load), most) : 0;
+    int mostIfSplit = hasSettled(collection) ? most : Math.min(most, firstWave(collection));
+    int evenIfSplit = overloaded ? Math.min(evenIfSplit(collection, load), mostIfSplit) : 0;
     if (copies > wantedCopies(collection) || evenIfSplit > wantedEvenIfSplit(collection)) {
       want(
           collection,
@@ -211,8 +219,16 @@ final class Heat {
   }
 
   private static int evenIfSplit(CollectionPlan collection, double load) {
-    int firstWave = collection.copies() + ExtraCopies.FIRST_WAVE;
-    return Math.max(Math.min(copiesFor(load, HOT), firstWave), copiesFor(load, OVERLOADED));
+    return Math.max(
+        Math.min(copiesFor(load, HOT), firstWave(collection)), copiesFor(load, 1));
+  }
+
+  private static int firstWave(CollectionPlan collection) {
+    return collection.copies() + ExtraCopies.FIRST_WAVE;
+  }
+
+  private boolean hasSettled(CollectionPlan collection) {
+    return hotMs.getOrDefault(collection, 0L) >= SETTLE_MS;
   }
 
   /** How many copies would each use {@code share} of their nodes. */

@@ -243,7 +243,7 @@ final class NodePlan {
     return total.incoming() >= MAX_INCOMING;
   }
 
-  /** The share of its cores that a collection's searches use. */
+  /** The share of its cores that a collection's searches ask for. */
   double heatOf(CollectionPlan collection) {
     return view.heat().getOrDefault(collection.name(), 0L) / (1e6 * view.info().cores());
   }

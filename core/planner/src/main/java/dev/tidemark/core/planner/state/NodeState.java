@@ -184,12 +184,12 @@ public final class NodeState {
     return memory;
   }
 
-  /** By collection, the CPU microseconds a second that its searches take. It is never modified. */
+  /** By collection, the CPU microseconds a second that its searches ask for. Never modified. */
   public Map<String, Long> heat() {
     return heat;
   }
 
-  /** The share of its cores that searches use. */
+  /** The share of its cores that searches ask for. */
   public double load() {
     return load;
   }
