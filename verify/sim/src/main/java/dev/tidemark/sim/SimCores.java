@@ -67,8 +67,9 @@ final class SimCores {
     return (freeAtMicros - nowMicros) / 1_000;
   }
 
+  /** In searches of a millisecond, for a simulated one stands for many. A loop has two cores. */
   int backlog() {
-    return waiting.size();
+    return (int) (waitingMicros / 1_000 * 2 / node.info.cores());
   }
 
   private void takeTurns() {

@@ -182,7 +182,8 @@ final class SimSearch implements Caller<SimSearch.Found> {
   private void read(SimNode node, SliceAt<View> held, SliceId views, Consumer<Part<Found>> then) {
     PinnedSnapshot<View> slice = held.slice();
     node.memory().reading(slice, 1);
-    long engine = price == null ? 0 : price.engine() * views.shards().size() / slice.spec().shards();
+    long engine =
+        price == null ? 0 : price.engine() * views.shards().size() / slice.spec().shards();
     long spent = price == null ? micros : engine + price.message();
     node.after(
         price == null ? readMs : node.cores().use(engine),

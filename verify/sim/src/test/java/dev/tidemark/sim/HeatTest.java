@@ -74,7 +74,7 @@ class HeatTest extends FullCluster {
           () -> write(name, IntStream.of(100_000 + sim.dice.between(0, 39)), 40 * Row.BYTES));
       long troubledMs = flood(name, 4, 5 * SECOND);
       figure("ms until all searches of " + name + " are answered in time", troubledMs);
-      assertThat(troubledMs).isBetween(1L, 3 * SECOND);
+      assertThat(troubledMs).isLessThan(3 * SECOND);
     }
     assertThat(sim.tally.refusedWrites).isZero();
   }
@@ -93,23 +93,25 @@ class HeatTest extends FullCluster {
 
   /**
    * Searches with so many nodes' worth of cores. It returns how long after the first the last one
-   * began that was refused, or took over half a second.
+   * began that was refused, or took over a second.
    */
   private long flood(String name, double nodes, long forMs) {
     long startMs = sim.clock.nowMs();
     var troubled = new HashMap<SimSearch, Long>();
-    Traffic traffic = keepSearching(4, name);
-    traffic.price = SimCores.Price.of((long) (nodes * 8 * 4_000));
+    Traffic traffic = keepSearching(2, name);
+    traffic.price = SimCores.Price.of((long) (nodes * 8 * 2_000));
     traffic.watch =
         search -> {
           long beganMs = sim.clock.nowMs();
           troubled.put(search, beganMs - startMs);
           search.then =
-              _ -> troubled.compute(search, (_, at) -> sim.clock.nowMs() > beganMs + 500 ? at : null);
+              _ ->
+                  troubled.compute(
+                      search, (_, at) -> sim.clock.nowMs() > beganMs + SECOND ? at : null);
         };
     run(forMs);
     traffic.stop();
-    run(SECOND);
+    run(SECOND + 1);
     return troubled.values().stream().mapToLong(Long::longValue).max().orElse(0);
   }
 

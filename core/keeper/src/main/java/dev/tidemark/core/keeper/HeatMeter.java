@@ -61,8 +61,7 @@ public final class HeatMeter {
       usual.updateAndGet(mean -> mean + (micros - mean) / 16);
     }
 
-    /** Small writes were put into a copy's buffer. */
-    public void applied(long micros) {
+    void applied(long micros) {
       own.applied.add(micros);
       all.applied.add(micros);
     }

@@ -206,6 +206,11 @@ public final class PinnedSnapshot<S> {
     owner.collection().demand.served(micros);
   }
 
+  /** Adds the time that an append to its buffer took to its collection's heat. */
+  public void applied(long micros) {
+    owner.collection().demand.applied(micros);
+  }
+
   /** The CPU time that its collection's searches have lately taken here, on average. */
   public long usualMicros() {
     return owner.collection().demand.usualMicros();

@@ -12,8 +12,6 @@ import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** How many copies a hot collection gets, where, and for how long. Nodes have eight cores. */
 class HeatCopiesTest {
@@ -126,7 +124,7 @@ class HeatCopiesTest {
   }
 
   @Test
-  void aCopyThatLosesPartsGetsNoSmallerOnesAndGoesOnceUnderHalfIsLeft() {
+  void theRestOfACopyGoesWithAPartThatItHasLost() {
     start(1);
     rig.write("hot", 9 * MB);
     rig.addNodes(4, 100 * MB);
@@ -136,30 +134,33 @@ class HeatCopiesTest {
 
     rig.call(new Call.Drain("n2", true));
     search(0.81, 2_000);
-    assertThat(rig.state("hot").placement().entries()).containsExactly("n1", "n3", "n4", "n5");
 
-    rig.call(new Call.Drain("n3", true));
-    search(0.81, 2_000);
-    assertThat(rig.state("hot").placement().entries()).containsExactly("n1", "n4", "n5");
-    rig.call(new Call.Drain("n4", true));
-    search(0.81, 2_000);
-    assertThat(rig.state("hot").placement().entries()).containsExactly("n1");
+    assertThat(rig.state("hot").placement().entries()).hasSize(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"70, 1", "100, 3"})
-  void anOverloadedCollectionGetsAsMuchOfACopyAsFitsIfThatIsHalf(long budget, int entries) {
+  /** Its segments of 9 MB need a larger slot than these nodes have. */
+  @Test
+  void noCopyIsPlacedThatItsNodeWouldTurnDown() {
     start(1);
     rig.write("hot", 9 * MB);
-    rig.addNodes(2, budget * MB);
-    search(0.81, 2_000);
+    rig.addNodes(4, 90 * MB);
     long revision = rig.log.revision();
+
     search(0.81, 5_000);
 
-    assertThat(rig.state("hot").placement().entries()).hasSize(entries);
     assertThat(rig.log.revision()).isEqualTo(revision);
-    search(0.1, 62_000);
-    assertThat(rig.state("hot").placement().entries()).hasSize(1);
+  }
+
+  @Test
+  void copiesPastTheFirstWaveAreSplitOnlyForAnOverloadThatOutlastsIt() {
+    start(1);
+    rig.write("hot", 2 * MB);
+    rig.addNodes(20, 90 * MB);
+    search(8.5, 2_500);
+    assertThat(copies()).isEqualTo(5);
+
+    search(8.5, 2_000);
+    assertThat(copies()).isEqualTo(7);
   }
 
   @Test
@@ -170,7 +171,7 @@ class HeatCopiesTest {
     search(0.81, 2_000);
     assertThat(copies()).isOne();
 
-    rig.addNodes(2, 140 * MB);
+    rig.addNodes(2, 130 * MB);
     search(0.81, 2_000);
     assertThat(copies()).isEqualTo(2);
     assertThat(rig.state("hot").placement().serving().size()).isLessThanOrEqualTo(6);

@@ -52,8 +52,10 @@ final class Appender {
     boolean inline = mayInline && lines <= INLINE_LINES && bytes <= INLINE_BYTES;
     return CompletableFuture.supplyAsync(
         () -> {
+          long startNanos = System.nanoTime(); // Reading the CPU time would be a system call.
           WriteBuffer buffer = earlier == null ? newBuffer(base) : earlier.buffer();
           appendTo(buffer, append.entries());
+          append.slice().applied((System.nanoTime() - startNanos) / 1_000);
           return new View.Buffered(buffer, light);
         },
         !light ? heavyLane : inline ? Runnable::run : lightLane);

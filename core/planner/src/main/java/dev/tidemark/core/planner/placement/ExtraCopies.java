@@ -78,9 +78,9 @@ final class ExtraCopies {
   }
 
   /**
-   * Drops the extra copies that are in trouble, and then the newest while there are too many. What
-   * is left of a copy that has lost parts goes too, unless it {@linkplain #isWorthItsMessages is
-   * worth keeping}.
+   * Drops the extra copies that are in trouble, and then the newest while there are too many. The
+   * rest of a copy goes with a part that it has lost. Filling such gaps with ever smaller parts
+   * gave four copies two dozen entries ({@code HeatCopiesTest}).
    */
   void trim(CollectionPlan collection) {
     if (collection.asked().size() == collection.serving().size()) {
@@ -89,7 +89,7 @@ final class ExtraCopies {
     var staying = new ArrayList<>(collection.serving());
     var dropped = new ArrayList<Copy>();
     for (boolean troubled : List.of(true, false)) {
-      int complete = troubled ? 0 : worthKeeping(collection, staying);
+      int complete = troubled ? 0 : Coverage.of(staying).fewest(collection.spec().allShards());
       for (Copy copy : List.copyOf(staying.reversed())) {
         NodePlan node = cluster.node(copy);
         int wanted =
@@ -110,21 +110,6 @@ final class ExtraCopies {
       frees |= heat.wantedCopies(collection) < collection.placedCopies();
       cluster.propose(collection, dropped, false);
     }
-  }
-
-  /** How many copies these come to, with a last one that may lack some shards. */
-  private static int worthKeeping(CollectionPlan collection, List<Copy> copies) {
-    Coverage coverage = Coverage.of(copies);
-    int whole = coverage.fewest(collection.spec().allShards());
-    return isWorthItsMessages(collection, coverage.atLeast(whole + 1)) ? whole + 1 : whole;
-  }
-
-  /**
-   * A copy of half the shards takes half of each search off the others, which is more than asking
-   * it costs them. That is often all that fits in a small, full cell.
-   */
-  private static boolean isWorthItsMessages(CollectionPlan collection, ShardSet shards) {
-    return 2 * shards.size() >= collection.spec().shards();
   }
 
   /** Only copies that are in no trouble count, or an extra one could be a shard's last good one. */
@@ -176,18 +161,14 @@ final class ExtraCopies {
       boolean later = placed >= first;
       ToLongFunction<NodePlan> room =
           node -> roomFor(collection, node) - (later ? node.view().step() : 0);
-      // A collection that has cooled gives up its room first, which may take a whole copy.
-      boolean splits = placed < heat.wantedEvenIfSplit(collection) && !heat.anyHasCooled();
-      // Filling gaps with ever smaller parts gave four copies two dozen entries (HeatCopiesTest).
-      int maxParts = splits && lacking.equals(all) ? MAX_PARTS : 1;
+      boolean splits =
+          placed < heat.wantedEvenIfSplit(collection) && !heat.mayGetRoomSoon(collection);
+      int maxParts = splits ? MAX_PARTS : 1;
       List<Copy> parts = parts(collection, lacking, maxParts, targets(collection), room);
-      ShardSet found = Copy.shardsOf(parts);
-      if (found.equals(lacking) || (maxParts > 1 && isWorthItsMessages(collection, found))) {
-        cluster.propose(collection, parts, false);
-      }
-      if (!found.equals(lacking)) {
+      if (parts.isEmpty()) {
         return false;
       }
+      cluster.propose(collection, parts, false);
     }
     return true;
   }
@@ -217,8 +198,8 @@ final class ExtraCopies {
   }
 
   /**
-   * A whole copy if a node has room for one, else the longest runs that fit the roomiest nodes,
-   * as far as they go. A run takes in all the shards of its last segment, since those weigh nothing more.
+   * A whole copy if a node has room for one, else the longest runs that fit the roomiest nodes, or
+   * none. A run takes in all the shards of its last segment, since those weigh nothing more.
    */
   private static List<Copy> parts(
       CollectionPlan collection,
@@ -237,12 +218,12 @@ final class ExtraCopies {
               .or(() -> left.stream().max(Comparator.comparingLong(room)))
               .orElse(null);
       if (node == null || parts.size() == maxParts) {
-        return parts;
+        return List.of();
       }
       ShardSet run =
           CollectionPlan.longestRun(rest, room.applyAsLong(node), false, collection::planned);
       if (collection.planned(run) > room.applyAsLong(node)) {
-        return parts;
+        return List.of();
       }
       left.remove(node);
       parts.add(new Copy(node.id(), run));

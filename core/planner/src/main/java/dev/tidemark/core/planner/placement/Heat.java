@@ -31,8 +31,7 @@ final class Heat {
   /**
    * A search that uses a split copy takes about three times the CPU, most of it for messages. So
    * copies are split only if those asked for would be this busy alone. Counting extra ones too
-   * would let the order of the first reports decide. The first wave is split until no node is hot,
-   * and later ones only until all searches can be answered.
+   * would let the order of the first reports decide. The first wave is split until no node is hot.
    */
   private static final double OVERLOADED = 0.8;
 
@@ -42,6 +41,12 @@ final class Heat {
    * were split for such a reading prolonged the overload ({@code HeatTest}).
    */
   private static final long SETTLE_MS = 3_000;
+
+  /** And only while each copy is asked for this much, since such a reading may last. */
+  private static final double SWAMPED = 1.25;
+
+  /** A calm node has reported its heat within this time. */
+  private static final long REPORTED_MS = 1_200;
 
   private static final long PERIOD_MS = 30_000;
   private static final int MAX_COPIES = 32;
@@ -107,9 +112,14 @@ final class Heat {
     return busy.contains(node);
   }
 
-  /** Whether a collection has extra copies that it would give up to one that lacks room. */
-  boolean anyHasCooled() {
-    return widened.keySet().stream().anyMatch(this::hasCooled);
+  /**
+   * Whether another collection is about to give up extra copies, whose room may take whole ones.
+   * When a hot spot moves, the nodes that it has left say so last.
+   */
+  boolean mayGetRoomSoon(CollectionPlan collection) {
+    boolean justHot = hotMs.getOrDefault(collection, REPORTED_MS) < REPORTED_MS;
+    return widened.keySet().stream()
+        .anyMatch(other -> !other.equals(collection) && (justHot || hasCooled(other)));
   }
 
   private boolean hasCooled(CollectionPlan collection) {
@@ -220,7 +230,7 @@ final class Heat {
 
   private static int evenIfSplit(CollectionPlan collection, double load) {
     return Math.max(
-        Math.min(copiesFor(load, HOT), firstWave(collection)), copiesFor(load, 1));
+        Math.min(copiesFor(load, HOT), firstWave(collection)), copiesFor(load, SWAMPED));
   }
 
   private static int firstWave(CollectionPlan collection) {
