@@ -33,7 +33,7 @@ The output went to a file that was to be summed up at the end, so it was lost wi
 
 Run by hand, the load stopped at 95% of the rows, with every node full and writes refused with `no_room`. The fix of [FIND-21](bugs/FIND-21.md) had given each field its own 4,096 places in a collection's summary. The workload has a keyword of 220 bytes that differs in every row, and all its values were listed. So the summary of one collection of 3.2 MB took 668 KB. No test had long unique keywords beside a tight budget.
 
-A term now takes one place for every 16 bytes, so that field lists nothing. On three nodes and one seed, the same rows fill 88.8% of the memory, where 0.6.0 took 86.0%. We believe that the rest is a second text field's own places, and the counts by field. **That is still a regression** for small collections on nearly full nodes. The next things to try are to leave out terms that one row has, and fewer places for each field. Both need relevance measured again.
+A term now takes one place for every 16 bytes, so that field lists nothing. On three nodes and one seed, the same rows fill 88.8% of the memory, where 0.6.0 took 86.0%. We believe that the rest is a second text field's own places, and the counts by field. That was still a regression for small collections on nearly full nodes, until [the summary was made smaller](summary-size.md).
 
 ## The second attempt
 

@@ -79,14 +79,50 @@ The floor is 0.6.0's time and two walks for each word, through the slice's dicti
 
 **A hybrid search is not cured.** With 40,000 vectors of 384 it took 4.0 ms in 0.6.0 and 7.0 with its scan, and in a quieter run 3.6 and 5.9. The scan reads 61 MB at 40 to 75 ns a row, the speed of memory. A row's sketch is a seventh as long, and its rounding has a bound, so we built a ceiling for the cosine from it, which spared reading the far rows. Answers stayed the same, but Lucene's product of two sketches takes over 30 ns. Side by side, the scan was 32% of the search in place of 33%, and at a `min_similarity` of 0.15, where the ceiling rules out nothing, 37% in place of 34%. The commit "Rule far rows out by their sketches" has it, and the next removes it. It may pay with a faster product, or on vectors far larger than the CPU's cache.
 
-We did not try the three ideas that we had before the profile. Keeping a word's corrections would now save 0.1 ms, for repeated words only. Leaving halves to the second tier, or skipping a level's scores, would save less.
+### The second pass
+
+A `query` like those of `bench prices` still took twice 0.6.0's time. We had put that down to seeking typos, which the profile showed to be only half of the difference. The other half was the rows with typos: their level scored, ranked and printed a page of its own, which the merge then threw away.
+
+These are µs of one thread's CPU for such a query, in eight collections of 640 to 2,560 rows. The builds take turns in one JVM, each in its own class loader, on a machine with a load of about 40. A line's two figures ran side by side, and lines cannot be compared. Only the smaller summary changed any score, by a hash of every answer.
+
+| change, each on top of those that were kept | before | after | gain |
+| --- | --- | --- | --- |
+| A [smaller summary](summary-size.md), which is walked for each word | 277 | 255 | 8% |
+| A level ranks and prints only the hits that closer levels leave room for | 280 | 252 | 10% |
+| Rows without typos are taken first, and if they fill the page the others are only counted | 252 | 237 | 6% |
+| The scoring arrays grow with the candidates, in place of 44 KB cleared for each search | 237 | 222 | 6% |
+| A typo's rarity is worked out only when a row is scored by it | 194 | 177 | 9% |
+| Not kept: reading eight bytes of each term with the word's first letter, without seeking | 255 | 280 | none |
+| Not kept: the same for ranges of up to 160 terms, fetched in a tight loop | 197 | 185 | 6% |
+| Not kept: prefetching such ranges for the present walk | 197 | 194 | 1% |
+
+The second to fourth lines were timed with the first of those that were not kept, and the fifth with the last. A small index keeps its terms in hash order, so a walk in their own order misses the cache at nearly every term. We guessed that reading them all would overlap those misses, but it took over 40 ns a term. The variant that gained would have put a second way of scanning into three classes, for 3 µs of an average search.
+
+A hybrid search compared every vector twice in a segment without a graph. If the first round finds fewer near rows than it may fuse, it has found them all, and the second now skips such a segment.
+
+Where it stands, by the same method:
+
+| search, µs | 0.6.0 | tiers, with the smaller summary | now |
+| --- | --- | --- | --- |
+| `tidewell`'s mix, 88,000 rows | 118 | 117, with the larger summary | not timed again |
+| `prices`' mix | 44 | 63 | 52 |
+| its `query` alone | 129 | 237 | 171 |
+| a keystroke, 750,000 rows | 1,883 | 2,097 | 2,038 |
+| one word | 1,300 | 1,814 | 1,586 |
+| two words | 682 | 827 | 791 |
+| three words | 991 | 901 | 817 |
+| a keystroke, 400,000 rows | 1,357 | 1,636 | 1,591 |
+| hybrid, 40,000 vectors of 384 without a graph, at a `min_similarity` of 0.63 | 7,499 | 14,399 | 9,139 |
+| the same at 0.5, where about 100 rows are near | 8,940 | 17,028 | 17,090 |
+
+`tidewell` searches by `text`, which has no tiers. It was timed in the engine, and not on a cluster.
 
 What is left:
 
-- **Small collections.** A `query` of 1,600 rows like those of `bench prices` took 0.15 ms in 0.6.0 and takes 0.3, with these changes or without. It matches 288 rows in place of 153, and a third of its time goes to seeking typos in indexes that are too small to pay for a dictionary. `bench prices` itself was not run.
-- **Catalogues in between** have no room for the dictionary either. With this vocabulary that is below roughly 700,000 rows, where only the first change helps.
-- **A hybrid search grows with the passing rows.** At this rate 500,000 vectors would add 20 to 40 ms of CPU.
-- **One word** takes a third longer than in 0.6.0. Half of that is planning, and the rest is spread over grading its rows by level.
+- **Small collections** take a third longer than in 0.6.0, which is about the walk for typos: 45 µs in indexes that are too small to pay for a dictionary. One for a collection of `prices` would take about 2% more memory, which is scarcer there.
+- **Catalogues in between** have no room for the dictionary either. At 400,000 rows the walks are 40% of a search for two words.
+- **A common word** spends over 40% of its time on scoring every match, as it did in 0.6.0. Skipping the rows that cannot reach the page is the way below that release, and was not tried.
+- **A hybrid search grows with the passing rows,** in segments with a graph and wherever over 50 rows are near. 500,000 vectors would add 20 to 40 ms of CPU, or more on a busy machine.
 - `bench typing` was not run again through HTTP.
 
 ## Beside release 0.6.0

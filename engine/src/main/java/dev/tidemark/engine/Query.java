@@ -202,8 +202,9 @@ public final class Query {
    * cursor may be past those rows, and a group may stand for many of them.
    */
   public boolean fillsPageByLevel() {
-    boolean bestFirst = ordering.scoreKey() == 0 && ordering.keys().getFirst().descending();
-    return (sortsWithinLevels() || (bestFirst && loosening.byTiers() && !isHybrid()))
+    return loosening.byTiers()
+        && !isHybrid()
+        && !ordering.keys().isEmpty()
         && after() == null
         && request.groupBy() == null
         && !listsIds;

@@ -81,6 +81,36 @@ class TiersTest extends ShelfTest {
     assertThat(seen).containsExactly(Matched.values());
   }
 
+  /** Rows that a short page has no room for are counted without being scored. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aShortPageIsPartOfTheWholeAnswer(int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    for (int size : new int[] {20, 1_500, 10}) {
+      shelf.seal(IntStream.range(0, size).mapToObj(n -> row("r" + size + "-" + n)).toList());
+    }
+    shelf.summarize();
+    Slice slice = shelf.slice();
+    List<List<Sort>> sorts =
+        List.of(List.of(), List.of(Sort.asc("rev")), List.of(Sort.desc("_score"), Sort.asc("rev")));
+    for (int n = 0; n < 60; n++) {
+      SearchRequest whole =
+          searchUnder(filters()).toBuilder().vector(null).sort(sorts.get(n % 3)).build();
+      SearchResponse all = shelf.search(slice, whole);
+      // Most pages are near the last hit that has no typo.
+      long spelt = all.hits().stream().filter(hit -> hit.score() >= 2).count();
+      int offset = random.nextInt(3) == 0 ? 0 : Math.clamp(spelt - random.nextInt(8), 0, 990);
+      SearchRequest request = whole.toBuilder().offset(offset).limit(5).build();
+      SearchResponse page = shelf.search(slice, request);
+      assertThat(page.hits())
+          .as("%s", request)
+          .isEqualTo(all.hits().stream().skip(offset).limit(5).toList());
+      assertThat(page.total()).as("%s", request).isEqualTo(all.total());
+      assertThat(page.facets()).as("%s", request).isEqualTo(all.facets());
+      assertThat(page.matched()).as("%s", request).isEqualTo(all.matched());
+    }
+  }
+
   @Test
   void underASortCloserMatchesComeFirstOnEveryPage() {
     shelf.seal(

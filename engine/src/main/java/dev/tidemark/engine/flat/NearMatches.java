@@ -3,6 +3,7 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Neighbours.Neighbour;
+import dev.tidemark.engine.Query;
 import dev.tidemark.engine.ShardHash;
 import dev.tidemark.model.ShardSet;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +68,7 @@ final class NearMatches {
   /** Collects the other near rows of the segment that was last visited, unless they are taken. */
   void visitRest(OpenSegment segment, ShardSet shards, BitSet dead, int @Nullable [] named)
       throws IOException {
-    if (rest == null) {
+    if (rest == null || hadAllAmongNearest(segment)) {
       return;
     }
     taken.or(dead);
@@ -79,6 +81,16 @@ final class NearMatches {
       }
     }
     rest.leave();
+  }
+
+  /**
+   * Without a graph, the first round has compared every row already. If its list had room for more
+   * near rows, there are none.
+   */
+  private boolean hadAllAmongNearest(OpenSegment segment) {
+    Query query = context.query;
+    return query.loosening().neighbours().ofAll().size() < query.fusedRows()
+        && !segment.hasGraph(Objects.requireNonNull(query.request().vector()).field());
   }
 
   boolean anyPasses() {
