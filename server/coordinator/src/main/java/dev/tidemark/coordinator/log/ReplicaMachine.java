@@ -40,6 +40,9 @@ final class ReplicaMachine extends BaseStateMachine {
   /** Entries carry rows, so their number alone bounds neither the disk nor the time to restart. */
   static final long MAX_LOG_BYTES = 64 << 20;
 
+  /** So few bytes of pages reach a follower in a moment. */
+  private static final long PAGES_SENT_AT_ONCE = 8 << 20;
+
   private static final Preface NO_PREFACE =
       new Preface(Set.of(), Set.of(), AppliedDigests.NONE, true, PageIndex.EMPTY);
 
@@ -172,12 +175,13 @@ final class ReplicaMachine extends BaseStateMachine {
   @Override
   public synchronized long takeSnapshot() {
     Optional<SnapshotStore.Stored> latest = snapshots.latest();
+    long pages = latest.map(it -> it.pages().bytes()).orElse(0L);
     // A follower that needs seconds to get a gigabyte of pages would find the log trimmed again,
-    // and
-    // need them again, for ever (PagedSnapshotsTest). So the log stays while it is the smaller.
+    // and need them again, for ever (PagedSnapshotsTest). So the log stays while it is the smaller.
     if (!lagging.isEmpty()
         && !renewing
-        && bytesSinceSnapshot < latest.map(it -> it.pages().bytes()).orElse(0L)) {
+        && pages > PAGES_SENT_AT_ONCE
+        && bytesSinceSnapshot < pages) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     long entries =

@@ -191,8 +191,7 @@ class PagedSnapshotsTest {
     try (var group = new TestGroup(dir, 3, 10).startAll()) {
       String id = group.others(group.leader()).getFirst();
       writeLinesIntoSnapshot(group, id, 60);
-      group.writeUntilTrimmed(id);
-      group.writeUntilTrimmed(group.leader());
+      group.ids().forEach(group::writeUntilTrimmed); // Any of them may come to lead.
       group.stop(id);
       harm.to(pagesOf(snapshotOf(group, id)).getFirst());
 
