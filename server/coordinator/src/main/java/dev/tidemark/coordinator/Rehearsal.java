@@ -52,9 +52,6 @@ final class Rehearsal implements Planner.Io {
   private final Queue<Runnable> replies = new ArrayDeque<>();
   private final Map<String, Long> reports = new HashMap<>();
 
-  /** By node and collection. */
-  private final Map<List<String>, Long> feeds = new HashMap<>();
-
   private int written;
   private int saved;
 
@@ -124,8 +121,8 @@ final class Rehearsal implements Planner.Io {
       case ToPeer.Open open -> report(node, open.session(), -1, List.of());
       case ToPeer.Command it -> {
         report(node, it.session(), it.sequence(), it.assignments());
-        List<TailProgress> tails = it.tails().stream().flatMap(news -> obeyed(node, news)).toList();
-        var report = new FromPeer.TailReport(it.session(), nextReport(node), tails);
+        List<TailProgress> tails = it.tails().stream().flatMap(Rehearsal::listed).toList();
+        var report = new FromPeer.TailReport(it.session(), nextReport(node), it.sequence(), tails);
         replies.add(() -> planner.receive(node, report));
       }
       default -> {}
@@ -159,17 +156,10 @@ final class Rehearsal implements Planner.Io {
     return reports.merge(node, 1L, Long::sum) - 1;
   }
 
-  private Stream<TailProgress> obeyed(String node, TailNews news) {
-    List<String> copy = List.of(node, news.collection());
-    if (news instanceof TailNews.Begin begin) {
-      feeds.put(copy, begin.feed());
-    }
-    long held = news instanceof TailNews.Entries entries ? entries.through() : 0;
-    return news instanceof TailNews.Promoted
-        ? Stream.empty()
-        : Stream.of(
-            new TailProgress(
-                news.collection(), feeds.getOrDefault(copy, 0L), 0, held, held, List.of()));
+  private static Stream<TailProgress> listed(TailNews news) {
+    return news instanceof TailNews.Begin begin
+        ? Stream.of(new TailProgress(news.collection(), begin.feed(), 0, 0, 0, false, List.of()))
+        : Stream.empty();
   }
 
   private static ReplicaReport obeyed(Assignment told) {

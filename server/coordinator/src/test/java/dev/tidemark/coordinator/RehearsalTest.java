@@ -11,6 +11,7 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
@@ -27,6 +28,7 @@ class RehearsalTest {
     var node = new NodeInfo("n1", "n1:1", "http://n1:2", "m1", "z", 1 << 30, 1);
     var catalog = new Catalog();
     List.of(
+            new CatalogRecord.LevelRaised(FeatureLevels.SUPPORTED.highest()),
             new CatalogRecord.NodeSet(new Registration(node, false, 0)),
             new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())),
             new CatalogRecord.Placed("shop", Placement.NONE.assign("n1", ShardSet.of(0))),

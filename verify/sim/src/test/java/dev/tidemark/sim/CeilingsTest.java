@@ -142,7 +142,7 @@ class CeilingsTest extends Script {
           public void fromPeer(String from, String to, FromPeer message, Consumer<FromPeer> send) {
             send.accept(
                 message instanceof FromPeer.TailReport report
-                    ? new FromPeer.TailReport(report.session(), report.sequence(), List.of())
+                    ? new FromPeer.TailReport(report.session(), report.sequence(), -1, List.of())
                     : message);
           }
         };

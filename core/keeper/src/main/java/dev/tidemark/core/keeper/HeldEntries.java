@@ -199,10 +199,13 @@ final class HeldEntries {
       String collection,
       long feed,
       ShardSet shards,
+      long sent,
       long readable,
       List<TailProgress.Built> built) {
     EntryRun run = runs.isEmpty() || !runs.getLast().shards.equals(shards) ? null : runs.getLast();
+    long held = run == null ? 0 : run.held;
+    boolean lags = held < sent || readable < held;
     return new TailProgress(
-        collection, feed, run == null ? 0 : run.after, run == null ? 0 : run.held, readable, built);
+        collection, feed, run == null ? 0 : run.after, held, readable, lags, built);
   }
 }

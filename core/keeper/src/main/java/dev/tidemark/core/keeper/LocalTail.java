@@ -28,6 +28,13 @@ final class LocalTail<S> {
 
   private long feed = NO_FEED;
   private ShardSet shards = ShardSet.EMPTY;
+
+  /** How far that feed has come. */
+  private long sent;
+
+  /** One that the node has ended by itself, until the planner has been told. */
+  private long lapsedFeed = NO_FEED;
+
   private long served;
 
   /** The number of current at the last assignment. */
@@ -68,10 +75,13 @@ final class LocalTail<S> {
         discardUnserved();
         feed = begin.shards().isEmpty() ? NO_FEED : begin.feed();
         shards = begin.shards();
+        sent = 0;
       }
       case TailNews.Entries more -> {
         entries.add(shards, more);
         counted = more.counted();
+        sent = more.through();
+        due.fed();
       }
       case TailNews.Promoted promoted -> served = Math.max(served, promoted.served().length());
     }
@@ -122,6 +132,10 @@ final class LocalTail<S> {
   }
 
   void release() {
+    if (feed != NO_FEED) {
+      lapsedFeed = feed;
+      wake();
+    }
     served = 0;
     discardUnserved();
     entries.clear();
@@ -173,10 +187,14 @@ final class LocalTail<S> {
     return base.purpose == Purpose.SUPERSEDED || base.buffer().keepsUp(nowMs);
   }
 
-  /** What the planner has yet to hear, if anything. */
+  /** What the planner has yet to hear and cannot tell from the node's position, if anything. */
   @Nullable TailProgress progress() {
     if (feed == NO_FEED) {
-      return null;
+      long lapsed = lapsedFeed;
+      lapsedFeed = NO_FEED;
+      return lapsed == NO_FEED
+          ? null
+          : new TailProgress(collection.name, lapsed, 0, 0, 0, true, List.of());
     }
     var built = new ArrayList<TailProgress.Built>(0);
     snapshots.ready().forEach(base -> base.buffer().reportTo(built, counted));
@@ -191,8 +209,10 @@ final class LocalTail<S> {
   /** Only a copy that is catching up is waited for until it holds entries. */
   private boolean isNews(TailProgress now) {
     return told == null
-        || now.readable() != told.readable()
-        || (now.held() != told.held() && now.held() <= served);
+        || now.lags() != told.lags()
+        || (now.lags()
+            && (now.readable() != told.readable()
+                || (now.held() != told.held() && now.held() <= served)));
   }
 
   private TailProgress progressWith(List<TailProgress.Built> built) {
@@ -203,7 +223,7 @@ final class LocalTail<S> {
       }
     }
     return entries.progress(
-        collection.name, feed, shards, readable == Long.MAX_VALUE ? 0 : readable, built);
+        collection.name, feed, shards, sent, readable == Long.MAX_VALUE ? 0 : readable, built);
   }
 
   /** The length in service, as far as this node knows. */

@@ -37,6 +37,9 @@ final class TailBuffer<S> {
 
   private record Wanted(long sinceMs, List<Runnable> waiters) {}
 
+  /** A busy copy's rows are reported this often, unless the planner waits for them. */
+  private static final long COUNT_MS = 1_000;
+
   private final LocalTail<S> tail;
   private final PinnedSnapshot<S> base;
 
@@ -69,6 +72,7 @@ final class TailBuffer<S> {
   private long counted = -1;
 
   private boolean countIsDue;
+  private long nextCountAtMs = Long.MIN_VALUE;
 
   TailBuffer(LocalTail<S> tail, PinnedSnapshot<S> base) {
     this.tail = tail;
@@ -224,8 +228,9 @@ final class TailBuffer<S> {
               return late;
             });
     if (base.purpose != Purpose.SUPERSEDED) {
-      countIsDue = isUncounted();
-      return countIsDue
+      countIsDue = isUncounted() && nowMs >= nextCountAtMs;
+      nextCountAtMs = countIsDue ? nowMs + COUNT_MS : nextCountAtMs;
+      return isUncounted()
           || spoiled
           || readable() < Math.max(held, tail.served())
           || !wanted.isEmpty();

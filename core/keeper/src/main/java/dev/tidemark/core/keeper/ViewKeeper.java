@@ -440,10 +440,14 @@ public final class ViewKeeper<S> {
       io.send(leader, report());
     }
     List<TailProgress> tails = dueTails.takeProgress();
-    if (!tails.isEmpty() && conversation.isOpen()) {
+    if (tails != null && conversation.isOpen()) {
       io.send(
           leader,
-          new FromPeer.TailReport(conversation.session(), conversation.nextTailReport(), tails));
+          new FromPeer.TailReport(
+              conversation.session(),
+              conversation.nextTailReport(),
+              conversation.applied(),
+              tails));
     }
   }
 

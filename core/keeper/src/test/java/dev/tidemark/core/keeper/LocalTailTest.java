@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport.Trouble;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.TailNews;
+import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.protocol.VersionDelta;
@@ -23,6 +24,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +39,9 @@ class LocalTailTest {
   private static final Served LONGER = new Served(1, 2, 2, 2);
 
   private final Script node = new Script(BUDGET);
+
+  /** By position, how far the feed had come. */
+  private final TreeMap<Long, Long> sentAt = new TreeMap<>();
 
   @BeforeEach
   void receiveAnEntry() {
@@ -68,6 +73,23 @@ class LocalTailTest {
     assertThat(node.decided()).isEmpty();
     assertThat(reportedReadable()).isEqualTo(7);
     assertThat(read(1, 7)).isEqualTo("+2 at 2");
+  }
+
+  @Test
+  void aCopyThatKeepsUpIsReportedByItsNodesPositionAlone() {
+    tell(new TailNews.Entries("shop", 2, 7, List.of(), false));
+
+    FromPeer.TailReport last = node.sent(FromPeer.TailReport.class).getLast();
+    assertThat(last.position()).isEqualTo(node.sequence - 1);
+    assertThat(last.tails()).isEmpty();
+  }
+
+  @Test
+  void aCopyThatTheNodeLetsGoOfIsListedAsLagging() {
+    node.command(List.of(), "shop");
+    tell(new TailNews.Entries("shop", 2, 7, List.of(), false));
+
+    assertThat(reportedReadable()).isZero();
   }
 
   @Test
@@ -383,7 +405,8 @@ class LocalTailTest {
 
   private List<Long> counts() {
     return node.sent(FromPeer.TailReport.class).stream()
-        .flatMap(report -> report.tails().getFirst().built().stream())
+        .flatMap(report -> report.tails().stream())
+        .flatMap(progress -> progress.built().stream())
         .map(built -> built.rows().live().getFirst())
         .toList();
   }
@@ -420,8 +443,13 @@ class LocalTailTest {
     return seen;
   }
 
+  /** What the planner makes of the node's position and of its listings. */
   private long reportedReadable() {
-    return node.sent(FromPeer.TailReport.class).getLast().tails().getLast().readable();
+    List<FromPeer.TailReport> reports = node.sent(FromPeer.TailReport.class);
+    TailProgress listed = reports.stream().flatMap(it -> it.tails().stream()).toList().getLast();
+    return listed.lags()
+        ? listed.readable()
+        : Math.max(listed.readable(), sentAt.floorEntry(reports.getLast().position()).getValue());
   }
 
   private void receiveEntryFour() {
@@ -437,6 +465,11 @@ class LocalTailTest {
   }
 
   private void tell(TailNews news) {
+    sentAt.put(
+        node.sequence,
+        news instanceof TailNews.Entries more
+            ? more.through()
+            : news instanceof TailNews.Begin ? 0 : sentAt.lastEntry().getValue());
     node.receive(
         new ToPeer.Command(
             node.session, node.sequence++, List.of(), List.of(), List.of(), null, List.of(news)));

@@ -94,13 +94,21 @@ public sealed interface FromPeer {
   }
 
   /**
-   * What has changed in a node's tails. It takes a place in the sequence of its {@link Report}s.
+   * How far a node has got with its tails. It takes a place in the sequence of its {@link Report}s.
+   *
+   * @param tails the copies for which its position does not say that
+   * @param position the last command that it has obeyed. Each copy can read all the entries up to
+   *     there, unless it was last listed as lagging.
    */
   record TailReport(
-      Session session, long sequence, @Nullable Unread oldTails, List<TailProgress> tails)
+      Session session,
+      long sequence,
+      @Nullable Unread oldTails,
+      List<TailProgress> tails,
+      long position)
       implements FromPeer {
-    public TailReport(Session session, long sequence, List<TailProgress> tails) {
-      this(session, sequence, null, tails);
+    public TailReport(Session session, long sequence, long position, List<TailProgress> tails) {
+      this(session, sequence, null, tails, position);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.trace;
 
-import dev.tidemark.core.protocol.TailProgress;
 import dev.tidemark.wire.TraceNotes;
 import java.util.Collection;
 import java.util.Map;
@@ -22,10 +21,9 @@ final class Lengths {
   }
 
   /** A node notes no times for a length, so all that it took counts as opening. */
-  void readable(String node, TailProgress progress, long at) {
-    for (Round round : unofferedThrough(progress.readable())) {
-      round.loaded(
-          node, new TraceNotes.Loaded(progress.collection(), 0, 0, at - round.askedAt), at);
+  void readable(String collection, String node, long length, long at) {
+    for (Round round : unofferedThrough(length)) {
+      round.loaded(node, new TraceNotes.Loaded(collection, 0, 0, at - round.askedAt), at);
     }
   }
 

@@ -43,7 +43,16 @@ final class Traces {
 
     /** The commands that put lengths in service, until it says that it has obeyed them. */
     final Deque<Announced> announced = new ArrayDeque<>();
+
+    /**
+     * The entries that its position has yet to pass, and the collections for which that is void.
+     */
+    final Deque<Fed> fed = new ArrayDeque<>();
+
+    final Set<String> lagging = new HashSet<>();
   }
+
+  private record Fed(long command, Timeline timeline, long through) {}
 
   private record Announced(long command, long at, Timeline timeline, Served served) {}
 
@@ -132,6 +141,7 @@ final class Traces {
       node.toldAt = at;
       lastToldAt = at;
       for (String collection : command.released()) {
+        node.lagging.remove(collection);
         Timeline timeline = timelines.get(collection);
         if (timeline != null && node.timelines.remove(timeline)) {
           timeline.left(peer, at);
@@ -145,7 +155,9 @@ final class Traces {
       }
       for (TailNews news : command.tails()) {
         if (news instanceof TailNews.Entries entries) {
-          timeline(news.collection()).lengths.sent(peer, entries.through(), at);
+          Timeline timeline = timeline(news.collection());
+          timeline.lengths.sent(peer, entries.through(), at);
+          node.fed.add(new Fed(command.sequence(), timeline, entries.through()));
         } else if (news instanceof TailNews.Promoted promoted) {
           Timeline timeline = timeline(news.collection());
           timeline.lengths.offered(promoted.served().length(), at);
@@ -161,8 +173,25 @@ final class Traces {
   }
 
   void heard(String node, FromPeer.TailReport report, long at) {
+    Node told = nodes.get(node);
+    if (told == null) {
+      return;
+    }
     for (TailProgress progress : report.tails()) {
-      find(progress.collection()).ifPresent(its -> its.lengths.readable(node, progress, at));
+      find(progress.collection())
+          .ifPresent(its -> its.lengths.readable(its.collection, node, progress.readable(), at));
+      if (progress.lags()) {
+        told.lagging.add(progress.collection());
+      } else {
+        told.lagging.remove(progress.collection());
+      }
+    }
+    while (!told.fed.isEmpty() && told.fed.getFirst().command() <= report.position()) {
+      Fed sent = told.fed.removeFirst();
+      String collection = sent.timeline().collection;
+      if (!told.lagging.contains(collection)) {
+        sent.timeline().lengths.readable(collection, node, sent.through(), at);
+      }
     }
   }
 

@@ -64,15 +64,25 @@ public final class Feeder {
     }
   }
 
-  /** Takes in a node's report, and shows {@code taken} each part that is not out of date. */
-  public void report(String node, List<TailProgress> tails, Consumer<TailProgress> taken) {
+  /**
+   * Takes in a node's report: it can read all that it was sent up to a position, but for the copies
+   * that it has listed as lagging.
+   *
+   * @param taken is shown each listed copy that is not out of date
+   */
+  public void report(
+      String node, long position, List<TailProgress> listed, Consumer<TailProgress> taken) {
     Link link = links.get(node);
-    for (TailProgress progress : tails) {
-      Feed feed = link == null ? null : link.feeds.get(progress.collection());
+    if (link == null) {
+      return;
+    }
+    for (TailProgress progress : listed) {
+      Feed feed = link.feeds.get(progress.collection());
       if (feed != null && feed.reported(progress)) {
         taken.accept(progress);
       }
     }
+    link.reported(position);
   }
 
   /** Has a round, if one is due. */
@@ -111,10 +121,12 @@ public final class Feeder {
   /**
    * All that a node is to be told. It must go out no later than any assignment that is made after
    * it, which could name a length beyond entries that it has the node discard.
+   *
+   * @param position by which the node will report it. It rises from frame to frame.
    */
-  public List<TailNews> takeFrame(String node) {
+  public List<TailNews> takeFrame(String node, long position) {
     Link link = links.get(node);
-    return link == null ? List.of() : link.takeFrame();
+    return link == null ? List.of() : link.takeFrame(position);
   }
 
   /** Takes a collection that a node is to let go of out of its frame. */

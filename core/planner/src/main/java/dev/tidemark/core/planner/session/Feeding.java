@@ -66,7 +66,7 @@ public final class Feeding {
   }
 
   void report(String node, FromPeer.TailReport report) {
-    planner.feeder().report(node, report.tails(), this::counted);
+    planner.feeder().report(node, report.position(), report.tails(), this::counted);
   }
 
   private void counted(TailProgress progress) {

@@ -385,14 +385,15 @@ public final class Sessions {
             session.node.id(),
             new ToPeer.Command(
                 session.id,
-                session.nextCommand++,
+                session.nextCommand,
                 drain(session.assignments),
                 drain(session.released),
                 drain(session.restore),
                 routing.updateFor(session),
-                planner.feeder().takeFrame(session.node.id()),
+                planner.feeder().takeFrame(session.node.id(), session.nextCommand),
                 session.node.isStarting() && !session.mayBeReady));
 
+        session.nextCommand++;
         session.sentAt = planner.now();
       }
     }
