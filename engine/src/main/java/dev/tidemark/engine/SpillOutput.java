@@ -20,6 +20,8 @@ public final class SpillOutput extends DataOutput {
   /** Stays in a core's cache. The JDK also keeps a native copy of it for each thread. */
   private static final int FILE_BUFFER_BYTES = 128 << 10;
 
+  private static final int NUMBERS_AT_ONCE = 1 << 10;
+
   private final Scratch scratch;
   private Scratch.@Nullable File file;
   private int inFile;
@@ -75,6 +77,20 @@ public final class SpillOutput extends DataOutput {
     makeRoom(Long.BYTES);
     BitUtil.VH_LE_LONG.set(buffer, buffered, value);
     buffered += width;
+  }
+
+  /** The same for each of some numbers, which are not negative. */
+  public void writeLowBytes(int[] values, int width) {
+    for (int from = 0; from < values.length; from += NUMBERS_AT_ONCE) {
+      int to = Math.min(values.length, from + NUMBERS_AT_ONCE);
+      makeRoom((to - from) * width + Long.BYTES);
+      byte[] into = buffer;
+      int at = buffered;
+      for (int i = from; i < to; i++, at += width) {
+        BitUtil.VH_LE_LONG.set(into, at, (long) values[i]);
+      }
+      buffered = at;
+    }
   }
 
   public void writeBytes(byte[] bytes) {

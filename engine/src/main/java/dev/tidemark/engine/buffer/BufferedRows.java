@@ -222,7 +222,8 @@ public final class BufferedRows {
     }
     if (effect != Effect.IGNORED || !after.equals(before)) {
       RowMark mark = !after.equals(before) ? after : last == null ? null : last.mark;
-      list(new RowState(key, last, line, effect, mark, namedBy(row), arrivals.size()), existed);
+      long named = namedBy(row);
+      list(new RowState(key, last, line, effect, mark, named, arrivals.size()), named, existed);
     }
   }
 
@@ -244,28 +245,30 @@ public final class BufferedRows {
     return stays ? Effect.PATCHED : Effect.MOVED;
   }
 
-  private int namedBy(Row line) {
-    int named = 0;
+  /** As {@link StateList#add} takes them. */
+  private long namedBy(Row line) {
+    long named = 0;
     for (byte each : line.values().shape()) {
-      named |= RowState.bitOf(RowFields.placeOf(each));
+      named |= 1L << RowFields.placeOf(each);
     }
     List<Field> fields = parser.spec().fields();
     for (int place = 0; !line.edit().removed().isEmpty() && place < fields.size(); place++) {
-      named |= line.edit().removed().contains(fields.get(place).name()) ? RowState.bitOf(place) : 0;
+      named |= line.edit().removed().contains(fields.get(place).name()) ? 1L << place : 0;
     }
     return named;
   }
 
-  private void list(RowState state, boolean existed) {
+  private void list(RowState state, long named, boolean existed) {
     if (state.isPatch() && state.depth % PATCHES_PER_SUMMARY == 0) {
       StateFields.Summary summary = new StateFields(state, base, parser).summary();
       state.summary = summary.bytes() <= BufferCharge.SUMMARY_BYTES * state.depth ? summary : null;
     }
     if (existed && state.effect() != Effect.IGNORED) {
-      (state.wasInBase() ? changesOf(base.segmentOf(state.key)) : changesOfArrivals).add(state);
+      (state.wasInBase() ? changesOf(base.segmentOf(state.key)) : changesOfArrivals)
+          .add(state, named);
     }
     if (state.arrives()) {
-      arrivals.add(state);
+      arrivals.add(state, named);
     }
     latest.put(state);
   }

@@ -57,8 +57,8 @@ public final class RowState {
   /** Spares readers the patches before it. The writer sets it before anyone else sees the state. */
   StateFields.@Nullable Summary summary;
 
-  /** The {@link #bitOf bits} of the fields that its line names. */
-  final byte named;
+  /** A bit for each field that its line names. Those that are eight places apart share one. */
+  private final byte named;
 
   private final byte effect;
   private final byte[] lines;
@@ -71,13 +71,15 @@ public final class RowState {
       Line line,
       Effect effect,
       @Nullable RowMark mark,
-      int named,
+      long named,
       int arrivals) {
     this.key = key;
     this.previous = previous;
     this.effect = (byte) EFFECTS.indexOf(effect);
     this.mark = mark;
-    this.named = (byte) named;
+    long halved = named | named >>> Integer.SIZE;
+    halved |= halved >>> Short.SIZE;
+    this.named = (byte) (halved | halved >>> Byte.SIZE);
     change = line.change;
     lines = line.among;
     start = line.start;
@@ -91,11 +93,6 @@ public final class RowState {
     depth = (short) (isPatch() ? earlier + 1 : effect == Effect.IGNORED ? earlier : 0);
   }
 
-  /** Several fields share each bit. */
-  static int bitOf(int place) {
-    return 1 << (place % Byte.SIZE);
-  }
-
   Effect effect() {
     return EFFECTS.get(effect);
   }
@@ -107,7 +104,7 @@ public final class RowState {
 
   /** False if its line surely neither sets nor removes a field. */
   public boolean mayName(int place) {
-    return (named & bitOf(place)) != 0;
+    return (named >>> (place % Byte.SIZE) & 1) != 0;
   }
 
   /** Whether the row left the home that it had before this line. */

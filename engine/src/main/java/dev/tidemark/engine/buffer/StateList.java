@@ -11,12 +11,13 @@ public final class StateList {
 
   private volatile int size;
 
-  /** The {@link RowState#named} bits of all its patches that left their rows at home. */
-  private volatile int patched;
+  /** A bit for each field that its patches name. Those that are 64 places apart share one. */
+  private volatile long patched;
 
+  /** {@code named} has such bits for the fields of its line. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes it.
-  void add(RowState state) {
-    patched |= state.leavesHome() ? 0 : state.named;
+  void add(RowState state, long named) {
+    patched |= state.leavesHome() ? 0 : named;
     int at = size;
     if (at == states.length) {
       states = Arrays.copyOf(states, at + at / 2 + 1);
@@ -31,7 +32,7 @@ public final class StateList {
 
   /** False if none of its patches names a field. */
   public boolean mayPatch(int place) {
-    return (patched & RowState.bitOf(place)) != 0;
+    return (patched >>> place & 1) != 0;
   }
 
   /** The index must be below a count that {@link #countThrough} has given. */

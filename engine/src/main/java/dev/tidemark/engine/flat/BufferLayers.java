@@ -2,7 +2,6 @@ package dev.tidemark.engine.flat;
 
 import com.carrotsearch.hppc.IntHashSet;
 import dev.tidemark.engine.buffer.RowState;
-import dev.tidemark.engine.flat.BufferReaders.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class BufferLayers<T> permits PatchedColumn, PatchedText {
   /** A layer ends at a multiple of one of these. None has more changes than the first. */
-  private static final int[] UNITS = {1 << 15, 1 << 10, 1 << 5, 1};
+  private static final int[] UNITS = {1 << 15, 1 << 10, 1 << 6, 1};
 
   /** A layer of so many bytes takes about a tenth of a millisecond to merge. */
   private static final int LARGE_BYTES = 32 << 10;
@@ -43,18 +42,18 @@ abstract sealed class BufferLayers<T> permits PatchedColumn, PatchedText {
   /** Oldest first. */
   private record Stack<T>(List<Span<T>> spans) {}
 
-  private record SpanKey(Key field, int from, int to) {}
+  private record SpanKey(BufferReaders.Key field, int from, int to) {}
 
   final ChangedSegment segment;
   final int place;
   private final BufferReaders readers;
-  private final Key key;
+  private final BufferReaders.Key key;
 
   BufferLayers(ChangedSegment segment, int place) {
     this.segment = segment;
     this.place = place;
     readers = segment.readers;
-    key = new Key(segment.owner, BufferReaders.Kind.LAYERS, place);
+    key = new BufferReaders.Key(segment.owner, BufferReaders.Kind.LAYERS, place);
   }
 
   /**

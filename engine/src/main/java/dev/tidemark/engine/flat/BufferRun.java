@@ -7,8 +7,6 @@ import dev.tidemark.engine.Scratch;
 import dev.tidemark.engine.SpillOutput;
 import dev.tidemark.engine.buffer.BufferedRows;
 import dev.tidemark.engine.buffer.StateList;
-import dev.tidemark.engine.flat.BufferReaders.Key;
-import dev.tidemark.engine.flat.BufferReaders.Kind;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.Piece;
@@ -131,19 +129,21 @@ final class BufferRun extends ChangedSegment {
   }
 
   Column column(int place) {
-    return new RunColumn(buffer, readers, new Key(pieces, Kind.COLUMN, place)).of(order);
+    return new RunColumn(
+            buffer, readers, new BufferReaders.Key(pieces, BufferReaders.Kind.COLUMN, place))
+        .of(order);
   }
 
   /** By the definition's settings. */
   RunVectors.Indexed vectors(int place) {
     Field field = spec.fields().get(place);
-    var key = new Key(pieces, Kind.VECTORS, place);
+    var key = new BufferReaders.Key(pieces, BufferReaders.Kind.VECTORS, place);
     return new RunVectors(buffer, readers, key, field, settingsOf(place)).of(order);
   }
 
   @Override
   TermIndex termsOf(int place) {
-    var key = new Key(pieces, Kind.TERMS, place);
+    var key = new BufferReaders.Key(pieces, BufferReaders.Kind.TERMS, place);
     return new RunTerms(buffer, readers, key, analysisOf(place)).of(order);
   }
 }

@@ -5,8 +5,6 @@ import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.buffer.BufferedRows;
 import dev.tidemark.engine.buffer.RowState;
 import dev.tidemark.engine.buffer.StateList;
-import dev.tidemark.engine.flat.BufferReaders.Key;
-import dev.tidemark.engine.flat.BufferReaders.Kind;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ColumnPatches;
 import dev.tidemark.model.IndexSettings;
@@ -136,7 +134,7 @@ abstract sealed class ChangedSegment permits ChangedSegment.Stored, BufferRun {
   /** It goes on or back from the last that were asked for. A row leaves its home only once. */
   @SuppressWarnings("ReferenceEquality") // The set is copied at its first change.
   final BitSet deadAfter(int count) {
-    var key = new Key(owner, Kind.DEAD_ROWS, 0);
+    var key = new BufferReaders.Key(owner, BufferReaders.Kind.DEAD_ROWS, 0);
     Dead known = readers.find(key, Dead.class);
     known = known == null ? new Dead(firstChange, deadAtFirst()) : known;
     BitSet dead = known.rows;

@@ -100,7 +100,18 @@ final class ColumnWriter {
   void writeSingle(SpillOutput out) {
     InvalidObjectException.require(!multi, "a column of format 2 has one value a row");
     writeValues(out);
-    writeLists(out, new BitSet(), rows);
+    var ordinals = new int[rows];
+    var starts = new int[values.count() + 2];
+    for (int row = 0; row < rows; row++) {
+      ordinals[row] = firsts[row] == firsts[row + 1] ? Column.MISSING : ordinalAt(firsts[row]);
+      starts[ordinals[row] + 1]++;
+    }
+    writeStarts(out, ordinals, starts, rows);
+    var byOrdinal = new int[rows];
+    for (int row = 0; row < rows; row++) {
+      byOrdinal[starts[ordinals[row]]++] = row;
+    }
+    Numbers.write(out, byOrdinal, Numbers.widthOf(rows));
   }
 
   private void writeValues(SpillOutput out) {
@@ -155,12 +166,17 @@ final class ColumnWriter {
         starts[ordinalAt(i) + 1] += repeats.get(i) ? 0 : 1;
       }
     }
+    writeStarts(out, lowest, starts, listed);
+    Numbers.write(out, rowsByOrdinal(starts, repeats, listed), Numbers.widthOf(rows));
+  }
+
+  /** {@code starts} has each ordinal's count of rows one place further on, and is summed up. */
+  private void writeStarts(SpillOutput out, int[] lowest, int[] starts, int listed) {
     for (int ordinal = 1; ordinal < starts.length; ordinal++) {
       starts[ordinal] += starts[ordinal - 1];
     }
     Numbers.write(out, lowest, Numbers.widthOf(values.count()));
     Numbers.write(out, starts, Numbers.widthOf(listed));
-    Numbers.write(out, rowsByOrdinal(starts, repeats, listed), Numbers.widthOf(rows));
   }
 
   /** {@code next} has where each ordinal's rows start, and is used up. */

@@ -110,6 +110,16 @@ final class LayerWriter {
 
   /** Merges in the rows of the next source, which win over those so far. */
   private void layOver(int[] newer) {
+    if (rows.length == 0 && gone == null) {
+      rows = newer;
+      sources = new int[newer.length];
+      indexes = new int[newer.length];
+      for (int at = 0; at < newer.length; at++) {
+        sources[at] = sections.size();
+        indexes[at] = at;
+      }
+      return;
+    }
     int most = rows.length + newer.length;
     var allRows = new int[most];
     var allSources = new int[most];

@@ -65,9 +65,7 @@ final class Numbers extends RowLengths {
   }
 
   static void write(SpillOutput out, int[] values, int width) {
-    for (int i = 0; width > 0 && i < values.length; i++) {
-      out.writeLowBytes(values[i], width);
-    }
+    out.writeLowBytes(values, width);
   }
 
   int width() {
