@@ -88,8 +88,12 @@ class BufferChargeTest {
       strings = {"standard", "english", "whitespace", "folded", "folded@2", "russian", "german@2"})
   void norIsAnyTextUnderAnyAnalyzer(String analyzer) {
     begin(Samples.spec(1).withIndex("title", IndexSettings.Text.named(analyzer)));
-    String line = "{'id':'r%d','_patch':%s,'title':'%s'}";
-    checkAtFewWritesAndMany(() -> parse(line.formatted(row(), random.nextBoolean(), text())), 400);
+    checkAtFewWritesAndMany(
+        () ->
+            parse(
+                "{'id':'r%d','_patch':%s,'title':'%s'}"
+                    .formatted(row(), random.nextBoolean(), text())),
+        400);
   }
 
   @Test
@@ -99,9 +103,11 @@ class BufferChargeTest {
       spec = spec.withField(Field.of("f" + spec.fields().size(), FieldType.LONG), null);
     }
     begin(spec);
-    String line = "{'id':'r%d','_patch':%s,'f%d':%d}";
     checkAtFewWritesAndMany(
-        () -> parse(line.formatted(row() % 20, count % 200 != 1, random.nextInt(8, 128), count)),
+        () ->
+            parse(
+                "{'id':'r%d','_patch':%s,'f%d':%d}"
+                    .formatted(row() % 20, count % 200 != 1, random.nextInt(8, 128), count)),
         2_000);
   }
 
@@ -121,10 +127,15 @@ class BufferChargeTest {
   private void begin(CollectionSpec spec) {
     shelf = new Shelf(SmallCache.engineWith(0), Samples.rules(1).withSpec(spec), folder);
     samples = new Samples(random, spec, STORED_ROWS);
-    String line = "{'id':'r%d','_revision':1,'price':1,'notes':'%s'}";
     for (int seal = 0; seal < 3; seal++) {
       IntStream rows = IntStream.range(seal * STORED_ROWS / 3, (seal + 1) * STORED_ROWS / 3);
-      shelf.seal(rows.mapToObj(row -> parse(line.formatted(row, words(40)))).toList());
+      shelf.seal(
+          rows.mapToObj(
+                  row ->
+                      parse(
+                          "{'id':'r%d','_revision':1,'price':1,'notes':'%s'}"
+                              .formatted(row, words(40))))
+              .toList());
     }
     shelf.seal(samples.batch(STORED_ROWS));
     base = shelf.slice();

@@ -88,8 +88,8 @@ final class RowPrinter {
         append(nameOf(place));
         int before = out.length();
         boolean printed =
-            stored != null && values instanceof StateFields state && state.isFromBase(place)
-                ? (field & RowFields.ARRAY) == 0 && appendDirectly(beneath, stored, row, place)
+            (stored != null && values instanceof StateFields state && state.isFromBase(place))
+                ? ((field & RowFields.ARRAY) == 0 && appendDirectly(beneath, stored, row, place))
                 : appendDirectly(values.at(place));
         if (!printed) {
           out.setLength(before);
