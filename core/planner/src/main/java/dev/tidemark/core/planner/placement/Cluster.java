@@ -334,11 +334,15 @@ final class Cluster {
 
   /** Of nodes in order, the first few of each zone that pass {@code test}. */
   static List<NodePlan> firstOfEachZone(List<NodePlan> nodes, Predicate<NodePlan> test) {
+    return firstOfEachZone(nodes, TARGETS_PER_ZONE, test);
+  }
+
+  static List<NodePlan> firstOfEachZone(List<NodePlan> nodes, int count, Predicate<NodePlan> test) {
     var taken = new HashMap<String, Integer>();
     var first = new ArrayList<NodePlan>();
     for (NodePlan node : nodes) {
       String zone = Domain.ZONE.of(node);
-      if (taken.getOrDefault(zone, 0) < TARGETS_PER_ZONE && test.test(node)) {
+      if (taken.getOrDefault(zone, 0) < count && test.test(node)) {
         taken.merge(zone, 1, Integer::sum);
         first.add(node);
       }

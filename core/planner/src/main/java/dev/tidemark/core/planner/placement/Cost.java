@@ -119,14 +119,10 @@ final class Cost {
         || slope(from.fill()) - slope(to.fill()) > PRICE_OF_MOVING;
   }
 
-  /**
-   * Whether a node has little room, and clearly less than one of the mean fill. One that keeps some
-   * of the reserve may use a step of that.
-   */
+  /** Whether a node has little room, and clearly less than one of the mean fill. */
   static boolean isShort(NodePlan node, double meanFill) {
-    long load = node.load() - Math.min(node.reserved(), node.view().step());
-    return node.capacity() - load < AMPLE_STEPS * node.view().step()
-        && slope((double) load / node.capacity()) - slope(meanFill) > SHORT_OF_THE_MEAN;
+    return node.capacity() - node.load() < AMPLE_STEPS * node.view().step()
+        && slope(node.fill()) - slope(meanFill) > SHORT_OF_THE_MEAN;
   }
 
   /** What a node's strain changes by when its {@linkplain NodePlan#load load} grows so much. */

@@ -21,6 +21,9 @@ final class Mover {
   /** A new collection's copy is split so that no node gives it over this part of its budget. */
   private static final int FIRST_SHARE = 3;
 
+  /** A swap needs two copies of just the right sizes, and is cheap to weigh, so it tries more. */
+  private static final int PARTNERS_PER_ZONE = 32;
+
   /** What came of a search. */
   enum Outcome {
     MOVED,
@@ -193,7 +196,8 @@ final class Mover {
     double toBeat = move.map(it -> it.change().of(Cost.Term.IMBALANCE)).orElse(0.0);
     List<NodePlan> emptier =
         byFill.stream().filter(it -> it.isOpen() && isFree(it) && it.fill() < node.fill()).toList();
-    var targets = new LinkedHashSet<>(Cluster.firstOfEachZone(emptier, _ -> true));
+    var targets =
+        new LinkedHashSet<>(Cluster.firstOfEachZone(emptier, PARTNERS_PER_ZONE, _ -> true));
     // A node whose copies are all large can trade only with one that has much room.
     emptier.stream().filter(it -> it.reserved() > 0).forEach(targets::add);
     Optional<Swaps.Swap> swap = swaps.best(node, targets).filter(it -> it.change() < toBeat);

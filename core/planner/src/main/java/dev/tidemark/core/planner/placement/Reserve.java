@@ -29,7 +29,7 @@ final class Reserve {
   private static final int LARGEST_SHARE = 3;
 
   /** This much beside a copy covers the room for writes, and what balance leaves uneven. */
-  private static final int SPARE_STEPS = 2;
+  private static final int SPARE_STEPS = 3;
 
   private final Cluster cluster;
   private List<NodePlan> keepers = List.of();
