@@ -25,7 +25,7 @@ A model of something that is not there proves nothing, so the models of credit a
 
 | model | states | mutants |
 | --- | --- | --- |
-| `tail.pml` | 177,235 | 9 |
+| `tail.pml`, before [lengths lost their record](promotion-by-position.md) | 177,235 | 9 |
 | `flush.pml` | 3,449,541 | 8 |
 | `tail_memory.pml` | 2,401,064 | 8 |
 

@@ -145,7 +145,8 @@ record Submissions(PlannerState planner, CarryOver carryOver, WriteUploads uploa
 
   /**
    * A job that was to make a seal may end once its ceiling has been lifted. Its entries would then
-   * pass for the tail's front, and the next ceiling could lie beneath them ({@code CeilingsTest}).
+   * pass for the tail's front, and the next ceiling could lie beneath them ({@code
+   * ReleasedEntriesTest}).
    */
   private static void requireServedOrCapped(CollectionRuntime runtime, Change change) {
     if (change instanceof Change.Flush flush
