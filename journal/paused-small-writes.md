@@ -38,4 +38,4 @@ Feeds pause for the length of the roll. A missed feed can stop a majority of the
 
 ## How it is tested
 
-`PreviousReleaseTest` runs a real 0.6.0, which `TIDEMARK_TEST_PREVIOUS` names, so CI skips it. It rolls forth, back and forth under the chaos runner's searches, faults and judge, misses a feed, upgrades a whole group beside old nodes, and kills a cluster with full tails. CI has `UpgradeTest`, which starts the stored samples of each release, and `OldTailsTest`, `UnreadTest` and `PausedSmallWritesTest`.
+`PreviousReleaseTest` runs a real 0.6.0, which `TIDEMARK_TEST_PREVIOUS` names, so CI skips it. It rolls forth, back and forth under the chaos runner's searches, faults and judge, misses a feed, upgrades a whole group beside old nodes, has `tidemark restart` upgrade two cells, and kills a cluster with full tails. CI has `UpgradeTest`, which starts the stored samples of each release, and `UpgradeFlushTest`, `OldTailsTest`, `UnreadTest` and `PausedSmallWritesTest`.

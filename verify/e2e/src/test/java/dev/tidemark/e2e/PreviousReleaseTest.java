@@ -1,6 +1,7 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.bench.chaos.fault.FaultKind;
 import dev.tidemark.bench.chaos.fault.Nemesis;
@@ -22,9 +23,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Upgrades real processes of release 0.6.0. {@code TIDEMARK_TEST_PREVIOUS} names that release's
@@ -169,6 +172,40 @@ class PreviousReleaseTest {
       cluster.startAll();
       shops.forEach(shop -> Eventually.holds(() -> shop.checkWhole(client)));
       assertThat(client.admin().upgradeStatus().level()).isEqualTo(FeatureLevels.THIRD);
+      shops.forEach(shop -> shop.write(1).checkWhole(client));
+    }
+  }
+
+  @Test
+  void theRestartCommandUpgradesTwoCellsThatHaveTails(@TempDir Path requests) throws IOException {
+    try (LocalCluster cluster = start(Clusters.named("previous-cells").cells(2).nodes(3));
+        TidemarkClient client = Clusters.client(cluster)) {
+      List<Shop> shops = List.of(shopWithATail(client, "one"), shopWithATail(client, "two"));
+      assertThat(client.admin().status("one").cell())
+          .isNotEqualTo(client.admin().status("two").cell());
+      install(cluster, NOW);
+      String ask = "--exec=touch '%s'/$TIDEMARK_ID".formatted(requests);
+      var restart =
+          CompletableFuture.runAsync(
+              () -> Cli.of(cluster).ok("restart", ask, "--wait=300"), Thread::startVirtualThread);
+      Runnable obey =
+          () ->
+              cluster.processes().stream()
+                  .filter(each -> requests.resolve(each.id()).toFile().delete())
+                  .forEach(cluster::stopAndStart);
+      shops
+          .getLast()
+          .whileSearching(
+              () ->
+                  await()
+                      .atMost(Duration.ofMinutes(10))
+                      .until(
+                          () -> {
+                            obey.run();
+                            return restart.isDone();
+                          }));
+      restart.join();
+      finalizeUpgrade(Cli.of(cluster));
       shops.forEach(shop -> shop.write(1).checkWhole(client));
     }
   }
