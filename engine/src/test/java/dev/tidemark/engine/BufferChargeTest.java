@@ -124,8 +124,26 @@ class BufferChargeTest {
     assertThat(readEveryField()).isLessThan(looks).isEqualTo(readEveryField());
   }
 
+  /** Their words take a tenth more than was paid, and the whole index would not fit the cache. */
+  @Test
+  void onlyWhatLinesHaveNotPaidForNeedsTheCache() {
+    begin(Samples.spec(1), 10 << 20);
+    Supplier<String> text =
+        () -> Stream.generate(() -> letters('a', 26, 20)).limit(2_000).collect(joining(" "));
+    while (count < 300) {
+      write(() -> parse("{'id':'n%d','title':'%s'}".formatted(count, text.get())), 50);
+    }
+    long looks = readEveryField();
+    System.gc();
+    assertThat(readEveryField()).isLessThan(looks).isEqualTo(readEveryField());
+  }
+
   private void begin(CollectionSpec spec) {
-    shelf = new Shelf(SmallCache.engineWith(0), Samples.rules(1).withSpec(spec), folder);
+    begin(spec, 0);
+  }
+
+  private void begin(CollectionSpec spec, long cacheBytes) {
+    shelf = new Shelf(SmallCache.engineWith(cacheBytes), Samples.rules(1).withSpec(spec), folder);
     samples = new Samples(random, spec, STORED_ROWS);
     for (int seal = 0; seal < 3; seal++) {
       IntStream rows = IntStream.range(seal * STORED_ROWS / 3, (seal + 1) * STORED_ROWS / 3);

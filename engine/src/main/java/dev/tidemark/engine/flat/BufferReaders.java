@@ -93,6 +93,15 @@ final class BufferReaders {
     }
   }
 
+  synchronized void remove(Key key) {
+    Entry old = kept.remove(key);
+    if (old != null) {
+      keptBytes -= old.bytes;
+    } else if (usesCache) {
+      cache.remove(key);
+    }
+  }
+
   /** Drops the readers of a run that a longer one has replaced. */
   @SuppressWarnings("ReferenceEquality")
   synchronized void retire(Owner owner) {

@@ -4,6 +4,7 @@ import dev.tidemark.engine.buffer.BufferedRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,13 @@ abstract sealed class RunReader<T> permits RunColumn, RunTerms, RunVectors {
   /** {@code bytes} is the most heap that its reader takes. */
   record Piece<T>(RunOrder order, T reader, long bytes) {}
 
+  /**
+   * Each piece is kept by itself, so that only those that the lines cannot pay for go to the cache.
+   */
+  private record Listed(RunOrder order, BufferReaders.Key key) {}
+
   /** In order. No two meet. */
-  private record Pieces<T>(List<Piece<T>> all) {}
+  private record Pieces(List<Listed> all) {}
 
   final BufferedRows buffer;
   final int place;
@@ -56,12 +62,12 @@ abstract sealed class RunReader<T> permits RunColumn, RunTerms, RunVectors {
     return index >= 0 && arrival < pieces.get(index).order.to ? index : -1;
   }
 
-  @SuppressWarnings("ReferenceEquality") // A run has one order.
   final T of(RunOrder order) {
-    List<Piece<T>> known = meeting(order);
-    if (known.size() == 1 && known.getFirst().order == order) {
-      return known.getFirst().reader;
+    Piece<T> made = madeFor(order);
+    if (made != null) {
+      return made.reader;
     }
+    List<Piece<T>> known = meeting(order);
     long lineBytes = readLongGaps(order, known);
     long bytes = lineBytes + known.stream().mapToLong(Piece::bytes).sum();
     if (bytes < LARGE_BYTES) {
@@ -69,11 +75,8 @@ abstract sealed class RunReader<T> permits RunColumn, RunTerms, RunVectors {
     }
     BufferWork.needs(HEAP_PER_BYTE * bytes);
     return readers.inTurn(
-        () -> {
-          List<Piece<T>> now = meeting(order);
-          boolean made = now.size() == 1 && now.getFirst().order == order;
-          return (made ? now.getFirst() : step(order, known, bytes)).reader;
-        });
+        () ->
+            Objects.requireNonNullElseGet(madeFor(order), () -> step(order, known, bytes)).reader);
   }
 
   /** Adds pieces until the lines that are in none are few. Returns the length of those. */
@@ -114,37 +117,59 @@ abstract sealed class RunReader<T> permits RunColumn, RunTerms, RunVectors {
   /** The piece of a run that has since been replaced is not kept beside the longer one. */
   private void keep(Piece<T> piece) {
     synchronized (readers) {
-      var all = new ArrayList<Piece<T>>();
-      long bytes = 64;
-      for (Piece<T> each : all()) {
-        if (!each.order.meets(piece.order)) {
-          all.add(each);
-        } else if (!piece.order.contains(each.order)) {
+      var all = new ArrayList<Listed>();
+      var replaced = new ArrayList<Listed>();
+      for (Listed each : all()) {
+        boolean meets = each.order.meets(piece.order);
+        if (meets && !piece.order.contains(each.order) && find(each) != null) {
           return;
         }
+        (meets ? replaced : all).add(each);
       }
-      all.add(piece);
+      replaced.forEach(each -> readers.remove(each.key));
+      var own = new BufferReaders.Key(new BufferReaders.Owner(), key.kind(), place);
+      all.add(new Listed(piece.order, own));
       all.sort(Comparator.comparingInt(each -> each.order.from));
-      for (Piece<T> each : all) {
-        bytes += 32 + each.bytes + each.order.bytes();
+      long bytes = 64;
+      for (Listed each : all) {
+        bytes += 64 + each.order.bytes();
       }
-      readers.keep(key, new Pieces<>(List.copyOf(all)), bytes);
+      readers.keep(key, new Pieces(List.copyOf(all)), bytes);
+      readers.keep(own, piece, 32 + piece.bytes);
     }
   }
 
+  /** It has the lock so as not to miss the pieces that are just being replaced. */
   private List<Piece<T>> meeting(RunOrder order) {
     var found = new ArrayList<Piece<T>>(4);
-    for (Piece<T> each : all()) {
-      if (each.order.meets(order)) {
-        found.add(each);
+    synchronized (readers) {
+      for (Listed each : all()) {
+        Piece<T> piece = each.order.meets(order) ? find(each) : null;
+        if (piece != null) {
+          found.add(piece);
+        }
       }
     }
     return found;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A run has one order.
+  private @Nullable Piece<T> madeFor(RunOrder order) {
+    for (Listed each : all()) {
+      if (each.order == order) {
+        return find(each);
+      }
+    }
+    return null;
+  }
+
   @SuppressWarnings("unchecked") // A key's kind says what its readers are.
-  private List<Piece<T>> all() {
-    Pieces<T> pieces = readers.find(key, Pieces.class);
+  private @Nullable Piece<T> find(Listed listed) {
+    return readers.find(listed.key, Piece.class);
+  }
+
+  private List<Listed> all() {
+    Pieces pieces = readers.find(key, Pieces.class);
     return pieces == null ? List.of() : pieces.all;
   }
 }
