@@ -239,6 +239,7 @@ final class Variants {
    * All corrections and completions count as the commonest of them. Otherwise a row that misspells
    * a word in the rarest way would come first.
    */
+  @SuppressWarnings("EnumOrdinal") // The array is not stored.
   float rarity(Closeness closeness) {
     int kind = closeness.ordinal();
     if (rarities[kind] == 0) {
