@@ -1100,3 +1100,15 @@ Nobody but their author has checked these.
 | `LogRoomTest`, three cases of spills in `HistoryTest`, and one of `CompactionPolicyTest` are deleted. | They tested the bounds on segments in the log, which nothing makes any more. `OldReplayTest` now replays a spill. |
 | The simulator's restores, and one case of `HeapSharesTest`, begin at the backup's or the newest feature level. | Real coordinators are raised first. These stayed at level 2, where [small writes are refused](paused-small-writes.md). |
 | `UpgradeTest` expects level 3 of the samples that have tails, and finalizes the other before it writes. | The same rule. Its checks of rows are unchanged. |
+
+## With copies on the buffer, and pins in memory
+
+Nobody but their author has checked these.
+
+| change | why |
+| --- | --- |
+| The chaos judge accepts replaced objects beside a settled collection if the node has logged that it keeps their slice for a pin. They must go within a minute of that, or of the last pinned page. **This is weaker** for those objects. | [A pinned version stays open](pins-in-memory.md). |
+| `StalledReaderTest` requires the pinned version, and nothing else, in memory at first. It makes its old checks 30 s later. `ReclamationTest` wants a stalled cursor's version on the disk at 60 s, and no more than that version in memory before. | The same. |
+| The pins of `NodeProcessTest`, `DamagedFilesTest` and the keeper's `Script` set the knob `park_pins`. | They test the way through the disk, which a node with room no longer takes at once. |
+| The knob `busy` sends appends to another thread. The two mutants of a wrong length are in `TailBuffer`. `LocalTailTest` expects appends where it expected opens. | [No length is built](copies-on-the-buffer.md). |
+| A simulated patch that only carries a revision leaves its row's value alone. | The reference model and the real engine do. |

@@ -1,6 +1,6 @@
 # Loans to pinned pages
 
-This was built and then removed, since the chaos tests had not finished with it. The fault is still open. `git log --grep='Keep what a pinned page loads'` finds the commit, which has its tests and its lines of the manual.
+This was built and then removed, since the chaos tests had not finished with it. [Keeping the open slice](pins-in-memory.md) has since taken its place. `git log --grep='Keep what a pinned page loads'` finds the commit, which has its tests and its lines of the manual.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # When a copy indexes its tail
 
+This policy has since been [replaced by a buffer](copies-on-the-buffer.md).
+
 A copy can build each length of [its tail](../docs/tail.md) as it comes, or wait until a search asks for it. Building at once costs a small segment for nearly every write. Waiting lets one build cover many writes, but a search pays for it. `TailWork` does the first for up to 200 builds a second on a node, and the second past that.
 
 ## The comparison

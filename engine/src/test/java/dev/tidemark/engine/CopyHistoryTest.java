@@ -137,7 +137,7 @@ class CopyHistoryTest extends EditingTest {
   }
 
   private TailParts build(List<TailEntry> entries, TailParts... earlier) throws IOException {
-    TailParts.Joins joins = List.of(TailParts.Joins.values()).get(dice.nextInt(3));
+    TailParts.Joins joins = List.of(TailParts.Joins.values()).get(dice.nextInt(2));
     return TailParts.plan(shelf.spec(), ALL, entries, List.of(earlier), 8 << 10, joins)
         .build(shelf.engine, ALL, entries, shelf::keep);
   }

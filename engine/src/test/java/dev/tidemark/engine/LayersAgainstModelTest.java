@@ -75,7 +75,7 @@ class LayersAgainstModelTest {
                     tail,
                     List.of(parts),
                     512 << 10,
-                    List.of(TailParts.Joins.values()).get(random.nextInt(3)))
+                    List.of(TailParts.Joins.values()).get(random.nextInt(2)))
                 .build(shelf.engine, all, tail, shelf::keep);
         List<Piece> pieces = Stream.concat(shelf.pieces.stream(), parts.pieces().stream()).toList();
         slice = shelf.engine.slice(shelf.spec(), all, pieces, shelf::open, slice, shelf::keep);

@@ -55,7 +55,7 @@ class TailPartsTest extends EditingTest {
                       tail,
                       List.of(parts),
                       4 << 10,
-                      List.of(TailParts.Joins.values()).get(dice.nextInt(3)))
+                      List.of(TailParts.Joins.values()).get(dice.nextInt(2)))
                   .build(shelf.engine, ALL, tail, shelf::keep);
           slice = shelf.sliceWith(parts, slice);
           assertThat(all(slice)).as("step %d", step).isEqualTo(all(sealed.slice()));

@@ -21,10 +21,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The small segments that a copy has built from its tail, in order. A longer tail takes over the
- * parts of a shorter one and adds another. Parts of about one size are built again as one, so there
- * are only a few, and each line is indexed only a few times. Rows keep their numbers, so no answer
- * depends on the cuts.
+ * The small segments that a copy has built from its tail, in order: under a seal, or as a {@link
+ * BuiltTail}. A longer tail takes over the parts of a shorter one and adds another. Parts of about
+ * one size are built again as one, so there are only a few, and each line is indexed only a few
+ * times. Rows keep their numbers, so no answer depends on the cuts.
  */
 public final class TailParts {
   public static final TailParts NONE = new TailParts(List.of());
@@ -35,16 +35,15 @@ public final class TailParts {
   /** No search reads a part without rows, so up to this many of those get only quick joins. */
   private static final int MOST_WITHOUT_ROWS = 64;
 
+  /** So many lines are built in about a millisecond. */
+  private static final long QUICK_BYTES = 16 << 10;
+
   /** Parts are weighed by their lines. Up to this length they are all of one size. */
   private static final long SMALLEST_BYTES = 1 << 10;
 
   /** Which of the parts that are built already may be built again as one. */
   public enum Joins {
     NONE(0),
-
-    /** Those that take about a millisecond, since a search waits. */
-    QUICK(16 << 10),
-
     ALL(Long.MAX_VALUE);
 
     private final long mostBytes;
@@ -132,7 +131,7 @@ public final class TailParts {
     }
     if (!parts.isEmpty() && parts.getLast().piece == null) {
       boolean unread = parts.size() <= MOST_WITHOUT_ROWS && parts.stream().noneMatch(Part::hasRows);
-      long worthJoining = unread ? Math.min(Joins.QUICK.mostBytes, mostBytes) : mostBytes;
+      long worthJoining = unread ? Math.min(QUICK_BYTES, mostBytes) : mostBytes;
       joinLast(parts, Math.min(joins.mostBytes, worthJoining));
     }
     return new TailParts(parts);

@@ -65,6 +65,9 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   /** A fault hook: the share of appends that go to another thread, however short they are. */
   private static final String BUSY = "busy";
 
+  /** Another: the share of pinned versions that go to the disk at once, as on a full node. */
+  private static final String PARK_PINS = "park_pins";
+
   private final Wire wire;
   private final Engines engines;
   private final Loader loader;
@@ -231,6 +234,16 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   @Override
   public void delete(StoredObject object) {
     loader.unpin(object);
+  }
+
+  @Override
+  public void keep(PinnedSnapshot<View> slice) {
+    events.log(Kind.KEEP, slice);
+  }
+
+  @Override
+  public boolean parksAtOnce() {
+    return wire.faults().strikes(PARK_PINS);
   }
 
   @Override

@@ -57,6 +57,7 @@ class DamagedFilesTest {
   @BeforeEach
   void seal() throws IOException {
     rig = new Rig(dir);
+    rig.parkPinsAtOnce("n1");
     rig.start("n1");
     version = rig.sealLarge(0, ROWS);
     rows = version.pieces().getFirst().content().rows();

@@ -154,6 +154,7 @@ class NodeProcessTest {
 
   @Test
   void aPinnedCursorReadsItsOwnVersionFromTheDiskThroughAnyNode() throws Exception {
+    rig.parkPinsAtOnce("n1", "n2");
     rig.start("n1", "n2");
     rig.sealLarge(0, 20);
     Version first = rig.seal(15, 35);

@@ -38,6 +38,7 @@ import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Delivery;
+import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
@@ -52,6 +53,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -123,6 +125,14 @@ final class Rig implements PeerServer.Events, AutoCloseable {
         new WireOptions(null, false, dir.resolve(id + ".faults")),
         dir.resolve(id + ".events"),
         List.of());
+  }
+
+  /** Has nodes that are yet to start put each pinned version on the disk, as full ones do. */
+  void parkPinsAtOnce(String... ids) throws IOException {
+    for (String id : ids) {
+      new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Map.of("park_pins", 1.0))
+          .writeTo(dir.resolve(id + ".faults"));
+    }
   }
 
   void start(String... ids) throws IOException {

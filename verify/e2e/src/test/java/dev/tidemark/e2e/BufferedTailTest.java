@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
+import dev.tidemark.wire.FaultPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,7 +42,8 @@ class BufferedTailTest {
 
   @Test
   void everyLengthIsRightAcrossSealsFlushesAnalyzersAndRestarts() {
-    try (LocalCluster cluster = Clusters.named("buffered").nodes(4).memory(256 << 20).start()) {
+    try (LocalCluster cluster =
+        Clusters.named("buffered").nodes(4).memory(256 << 20).faultHooks(true).start()) {
       http = new Http(cluster.url());
       String definition =
           """
@@ -55,6 +58,11 @@ class BufferedTailTest {
       http.put(PATH + "/indexes/title", "{\"analyzer\": \"english\"}").ok();
       writeAndRead();
       readPins();
+
+      // The pins so far have stayed in memory, and the next ones are built into files.
+      var full = new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Map.of("park_pins", 1.0));
+      cluster.nodes().forEach(node -> node.setFaults(full));
+      writeAndRead();
       http.post(PATH + "/compact", "").ok();
       try (var client = Clusters.client(cluster)) {
         Eventually.settled(client, "buffered");

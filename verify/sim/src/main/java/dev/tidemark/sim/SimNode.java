@@ -56,7 +56,7 @@ final class SimNode extends Peer {
 
   double failingOpens;
 
-  /** The share of appends that wait for another thread. */
+  /** The share of appends that wait for another thread, and of pins that are parked at once. */
   double busy;
 
   /** The share of its cores that its machine really gives it. */
@@ -158,6 +158,7 @@ final class SimNode extends Peer {
         new ViewKeeper<>(
             info, (long) (pinDisk * info.budgetBytes()), incarnation(), entry, this, nowMs());
     private final Set<Load> loads = new HashSet<>();
+    private final Set<PinnedSnapshot<View>> keptForPins = new HashSet<>();
 
     /** When each thread of the two lanes for opens will be free. */
     private final long[][] lanes = new long[2][OPEN_THREADS];
@@ -408,6 +409,20 @@ final class SimNode extends Peer {
     @Override
     public void close(PinnedSnapshot<View> slice) {
       memory.closed(slice);
+      if (!keptForPins.remove(slice)) {
+        sim.barrier.closed(name, slice);
+      }
+    }
+
+    @Override
+    public boolean parksAtOnce() {
+      return busy > 0 && sim.dice.chance(busy);
+    }
+
+    /** No route may count on it any more. */
+    @Override
+    public void keep(PinnedSnapshot<View> slice) {
+      keptForPins.add(slice);
       sim.barrier.closed(name, slice);
     }
 

@@ -165,7 +165,7 @@ final class SimSearch implements Caller<SimSearch.Found> {
       try {
         read(
             node,
-            node.keeper().acquire(collection, List.of(views), ask.length()).getFirst(),
+            node.keeper().acquire(collection, List.of(views), ask.length(), ask.lease()).getFirst(),
             views,
             found);
       } catch (TidemarkException notHeld) {

@@ -74,7 +74,8 @@ class ReclamationTest extends Script {
     assertThat(retained.get(60).epochs).isGreaterThan(10 * retained.get(60).intervals);
     assertThat(retained.get(60).elsewhere).isLessThan(inPassing);
     if (reader == Reader.CURSOR) {
-      assertThat(retained.values()).as("it is on the disk").allMatch(at -> at.barrier < inPassing);
+      assertThat(retained.values()).allMatch(at -> at.elsewhere <= at.intervals + inPassing);
+      assertThat(retained.get(60).barrier).as("it is on the disk").isLessThan(inPassing);
     } else {
       assertThat(retained.get(25).barrier).isGreaterThan(rewriting ? versionBytes * 9 / 10 : 0);
     }

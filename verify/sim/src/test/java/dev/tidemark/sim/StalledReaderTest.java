@@ -7,13 +7,17 @@ import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A search holds the version that it reads, and nothing newer. A cursor holds it on the disk. */
+/**
+ * A search holds the version that it reads, and nothing newer. A cursor that stalls holds it on the
+ * disk.
+ */
 class StalledReaderTest extends Script {
   private List<StoredObject> pinned;
   private SimNode entry;
@@ -50,6 +54,11 @@ class StalledReaderTest extends Script {
       compact();
     }
     run(SECOND);
+    var both = new HashSet<>(objects(current(SHOP)));
+    both.addAll(pinned);
+    assertThat(other.memory().charged()).isEqualTo(both);
+    assertThat(status(SHOP).retained()).containsExactly(current(SHOP).number());
+    run(30 * SECOND);
 
     assertThat(other.memory().charged()).isEqualTo(Set.copyOf(objects(current(SHOP))));
     assertThat(other.memory().kept()).isEqualTo(Set.copyOf(pinned));

@@ -73,6 +73,13 @@ final class Account {
     currentBytes += bytes;
   }
 
+  /** The same for the buffers and marks of {@link KeptSlices}. */
+  void countForPins(long bytes) {
+    lineBytes += bytes;
+    residentBytes += bytes;
+    supersededBytes += bytes;
+  }
+
   /** As {@link #count}, for what it lacks of an object that it claims, whoever pays for that. */
   void countMissing(Resident resident, int sign) {
     if (resident.state != Resident.State.LOADED && resident.purpose != Purpose.SUPERSEDED) {

@@ -22,6 +22,7 @@ final class LocalTail<S> {
 
   private final ResidentLedger ledger;
   private final Parking<S> parking;
+  private final KeptSlices<S> kept;
   private final LocalCollection<S> collection;
   private final Snapshots<S> snapshots;
   private final DueTails due;
@@ -62,6 +63,7 @@ final class LocalTail<S> {
     this.ledger = ledger;
     io = keeper.io;
     parking = keeper.parking;
+    kept = keeper.kept;
     due = keeper.dueTails;
     entries = new HeldEntries(ledger);
   }
@@ -141,8 +143,24 @@ final class LocalTail<S> {
     entries.clear();
   }
 
+  /** The planner has let go of a slice. Says whether it stays open for pinned cursors. */
+  boolean keepOrPark(PinnedSnapshot<S> base) {
+    long readable = base.buffer().readable();
+    long start = base.version.tail().through();
+    if (!base.leased.isEmpty()
+        && base.leased.lastKey() <= readable
+        && readable <= Math.max(start, entries.heldFor(base))
+        && kept.tryKeep(base, entries.between(base, start, readable), collection.keeper.nowMs())) {
+      base.buffer().stop();
+      return true;
+    }
+    parkAbove(base, -1);
+    base.buffer().close();
+    return false;
+  }
+
   /** Parks what pinned cursors read of a slice past some length, while it still has the entries. */
-  void parkAbove(PinnedSnapshot<S> base, long length) {
+  private void parkAbove(PinnedSnapshot<S> base, long length) {
     if (!base.leased.isEmpty()) {
       long start = base.version.tail().through();
       long held = Math.max(start, entries.heldFor(base));

@@ -63,13 +63,15 @@ final class Pages {
 
   private final ResidentLedger ledger;
   private final Parking<?> parking;
+  private final KeptSlices<?> kept;
   private final ViewKeeper.Io<?> io;
   private final Account account = new Account(() -> {});
 
   /** Those that are not being read. One that has begun goes before those that have not. */
   private final SequencedSet<Page> waiting = new LinkedHashSet<>();
 
-  Pages(ResidentLedger ledger, Parking<?> parking, ViewKeeper.Io<?> io) {
+  Pages(ResidentLedger ledger, Parking<?> parking, KeptSlices<?> kept, ViewKeeper.Io<?> io) {
+    this.kept = kept;
     this.ledger = ledger;
     this.parking = parking;
     this.io = io;
@@ -115,10 +117,12 @@ final class Pages {
     var pieces = new ArrayList<>(page.common);
     long bytes = ledger.bytesToLoad(page.common);
     long least = bytes;
+    long smallest = page.unread.isEmpty() ? 0 : Long.MAX_VALUE;
     // An own engine's segments may hide each other's rows, so it is given all of them at once.
     boolean whole = page.slice.spec().opaque() || !page.reader.readsInParts();
     for (List<Piece> segment : page.unread.values()) {
       long more = ledger.bytesToLoad(segment);
+      smallest = Math.min(smallest, more);
       if (more == 0 || bytes + more <= (bytes == least ? room : room / 2) || whole) {
         pieces.addAll(segment);
         bytes += more;
@@ -129,6 +133,8 @@ final class Pages {
       page.claimed = pieces;
       ledger.take(page.claim, page.slice.spec(), account, Piece.objectsOf(pieces));
       ledger.startLoads();
+    } else if ((whole ? bytes : least + smallest) <= room + kept.bytes()) {
+      ledger.noteRefusal();
     }
   }
 

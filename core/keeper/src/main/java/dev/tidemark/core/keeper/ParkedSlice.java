@@ -13,17 +13,17 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node keeps of a slice for pinned cursors: the names of its segments, and none of their
- * bytes. It is made with the first lease of a length, and parked when the planner lets go of the
- * slice.
+ * bytes. It is made with the first lease of a length, and parked once the slice is to be closed.
  */
 public final class ParkedSlice {
   enum State {
     /** Its slice is still assigned, and serves its pages. */
     WAITING,
+    /** Its slice is among the {@link KeptSlices}, and still serves its pages. */
+    KEPT,
     /** Its part of the tail is being built into segments on the disk, and its pages wait. */
     BUILDING,
     PARKED,
@@ -34,9 +34,6 @@ public final class ParkedSlice {
 
   /** Once it is parked: its stored segments, its summary, and those that the node has built. */
   List<Piece> pieces = List.of();
-
-  /** The open slice, for as long as it is {@link State#WAITING}. */
-  @Nullable PinnedSnapshot<?> source;
 
   private final CollectionSpec spec;
   private final SliceId id;
@@ -51,7 +48,6 @@ public final class ParkedSlice {
 
   ParkedSlice(PinnedSnapshot<?> snapshot, long length) {
     this.length = length;
-    source = snapshot;
     spec = snapshot.spec;
     id = snapshot.id();
     views = snapshot.version.withoutPieces();

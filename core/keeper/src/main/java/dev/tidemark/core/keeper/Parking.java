@@ -19,20 +19,24 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that pinned cursors keep on this node's disk. A slice with a {@link Lease} is parked
- * when the planner lets go of it: its marks are written out, and each of its objects leaves a file
- * behind when it is freed. A buffer cannot go to the disk, so the entries that a pin reads are then
- * built into segments, straight into files. So a pin holds no memory, and needs none to be parked.
+ * when neither the planner nor {@link KeptSlices} keeps it: its marks are written out, and each of
+ * its objects leaves a file behind when it is freed. A buffer cannot go to the disk, so the entries
+ * that a pin reads are then built into segments, straight into files. So a parked pin holds no
+ * memory, and needs none to be parked.
  *
  * <p>Past the quota, the slice that was parked first goes.
  */
 final class Parking<S> {
   /** The names of a parked slice's segments stay on the heap, so their number is bounded too. */
   static final int MAX_SLICES = 16_384;
+
+  private static final Set<State> LET_GO = Set.of(State.KEPT, State.BUILDING, State.PARKED);
 
   private record Held(List<ParkedSlice> slices, long expiresAtMs) {}
 
@@ -41,6 +45,12 @@ final class Parking<S> {
 
   /** The one that expires first is first. */
   private final SequencedMap<Lease.Id, Held> leases = new LinkedHashMap<>();
+
+  /** The same, for searches to look up. */
+  private final Map<Lease.Id, Held> published = new ConcurrentHashMap<>();
+
+  /** The open slices of those that are not parked yet. Searches read it too. */
+  private final Map<ParkedSlice, PinnedSnapshot<S>> sources = new ConcurrentHashMap<>();
 
   private final SequencedSet<ParkedSlice> parked = new LinkedHashSet<>();
 
@@ -63,40 +73,54 @@ final class Parking<S> {
       PinnedSnapshot<S> snapshot = slice == null ? open.apply(views) : null;
       if (snapshot != null) {
         slice = snapshot.toPark(lease.length());
+        sources.put(slice, snapshot);
       }
       if (slice != null) {
         slice.leases++;
         slices.add(slice);
       }
     }
-    end(lease.id());
-    if (!slices.isEmpty()) {
-      leases.put(lease.id(), new Held(slices, nowMs + Lease.LASTS_MS));
-    }
+    replace(lease.id(), slices.isEmpty() ? null : new Held(slices, nowMs + Lease.LASTS_MS));
   }
 
-  private void end(Lease.Id id) {
+  private void replace(Lease.Id id, @Nullable Held next) {
     Held held = leases.remove(id);
+    published.compute(id, (_, _) -> next);
+    if (next != null) {
+      leases.put(id, next);
+    }
     for (ParkedSlice slice : held == null ? List.<ParkedSlice>of() : held.slices()) {
       if (--slice.leases == 0) {
-        if (slice.source != null) {
-          slice.source.leased.remove(slice.length());
+        PinnedSnapshot<S> source = sources.remove(slice);
+        if (source != null) {
+          source.leased.remove(slice.length());
         }
         unpark(slice);
       }
     }
   }
 
-  /** The slice that a lease has for these views, if it is parked or about to be. */
+  /** The slice that a lease has for these views, if the planner has let go of it. */
   @Nullable ParkedSlice find(Lease.Id id, SliceId views) {
     Held held = leases.get(id);
     return held == null
         ? null
         : held.slices().stream()
-            .filter(slice -> slice.state == State.PARKED || slice.state == State.BUILDING)
+            .filter(slice -> LET_GO.contains(slice.state))
             .filter(slice -> slice.serves(views))
             .findFirst()
             .orElse(null);
+  }
+
+  /** The open slice that a lease has for these views and this length. Any thread may call it. */
+  @Nullable PinnedSnapshot<S> findOpen(Lease.Id id, SliceId views, long length) {
+    Held held = published.get(id);
+    for (ParkedSlice slice : held == null ? List.<ParkedSlice>of() : held.slices()) {
+      if (slice.length() == length && slice.serves(views)) {
+        return sources.get(slice);
+      }
+    }
+    return null;
   }
 
   /**
@@ -109,7 +133,7 @@ final class Parking<S> {
     var toBuild = new ArrayList<ParkedSlice>();
     Collection<ParkedSlice> leased = base.leased.tailMap(after, false).values();
     for (ParkedSlice slice : leased) {
-      slice.source = null;
+      sources.remove(slice);
       if (slice.length() > held) {
         slice.state = State.GONE;
       } else if (TailEntry.countThrough(own, slice.length()) == 0) {
@@ -165,7 +189,7 @@ final class Parking<S> {
 
   void advance(long nowMs) {
     while (!leases.isEmpty() && leases.firstEntry().getValue().expiresAtMs() <= nowMs) {
-      end(leases.firstEntry().getKey());
+      replace(leases.firstEntry().getKey(), null);
     }
     while ((bytes > quotaBytes || parked.size() > MAX_SLICES)
         && parked.getFirst().state == State.PARKED) {

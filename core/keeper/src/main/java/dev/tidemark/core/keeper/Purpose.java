@@ -5,7 +5,7 @@ enum Purpose {
   CURRENT,
   NEXT,
   STAGED,
-  /** A page of a parked slice reads it. */
+  /** Pinned cursors read it: a page of a parked slice, or one of the {@link KeptSlices}. */
   PAGE,
   SUPERSEDED
 }

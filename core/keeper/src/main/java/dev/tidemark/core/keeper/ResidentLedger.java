@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ final class ResidentLedger {
 
   /** The charges of the loads and objects, and of patched rows that opens are still building. */
   private final AtomicLong charged = new AtomicLong();
+
+  /** Whether something has found no room since {@link #takeRefusal}. */
+  private final AtomicBoolean refused = new AtomicBoolean();
 
   private long pinnedLineBytes;
   private long serial;
@@ -76,8 +80,31 @@ final class ResidentLedger {
 
   /** Takes room for patched rows, from any thread. False if there is none. */
   boolean tryCharge(long bytes) {
-    return charged.getAndUpdate(now -> now + bytes <= budgetBytes ? now + bytes : now) + bytes
-        <= budgetBytes;
+    long before = charged.getAndUpdate(now -> now + bytes <= budgetBytes ? now + bytes : now);
+    if (before + bytes > budgetBytes) {
+      noteRefusal();
+    }
+    return before + bytes <= budgetBytes;
+  }
+
+  void noteRefusal() {
+    refused.set(true);
+  }
+
+  boolean takeRefusal() {
+    return refused.get() && refused.getAndSet(false);
+  }
+
+  /** Takes room for what {@link KeptSlices} have beside their objects. */
+  boolean tryHoldForPins(long bytes) {
+    boolean fits = tryCharge(bytes);
+    total.countForPins(fits ? bytes : 0);
+    return fits;
+  }
+
+  void releaseForPins(long bytes) {
+    refund(bytes);
+    total.countForPins(-bytes);
   }
 
   /** Gives back what {@link #tryCharge} took for rows that could not be kept. */
@@ -112,7 +139,12 @@ final class ResidentLedger {
 
   /** Whether more is free than the planner ever leaves a full node. */
   boolean hasAmpleRoom() {
-    return room() > budgetBytes / AMPLE_SHARE;
+    return spareRoom() > 0;
+  }
+
+  /** By how much. */
+  long spareRoom() {
+    return room() - budgetBytes / AMPLE_SHARE;
   }
 
   /** Enters patched rows that are charged and in memory already. A claim must follow. */

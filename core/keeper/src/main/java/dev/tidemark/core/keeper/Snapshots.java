@@ -36,7 +36,7 @@ final class Snapshots<S> {
 
   private Map<SliceId, PinnedSnapshot<S>> assigned = new LinkedHashMap<>();
 
-  /** All that are not yet disposed of, oldest first. */
+  /** All that are not yet disposed of, or among the {@link KeptSlices}, oldest first. */
   private final List<PinnedSnapshot<S>> live = new ArrayList<>();
 
   /** The replicas that have current or next assigned. */
@@ -186,8 +186,9 @@ final class Snapshots<S> {
       case FAILED -> live.remove(snapshot);
       case OPENING -> {}
       case READY -> {
-        snapshot.buffer().close();
-        collection.tail.parkAbove(snapshot, -1);
+        if (collection.tail.keepOrPark(snapshot)) {
+          live.remove(snapshot);
+        }
         snapshot.release();
       }
     }
@@ -205,6 +206,7 @@ final class Snapshots<S> {
   private void dispose(PinnedSnapshot<S> snapshot) {
     if (snapshot.opened != null) {
       io.close(snapshot);
+      collection.keeper.kept.closed(snapshot);
     }
     live.remove(snapshot);
     keepClaims();

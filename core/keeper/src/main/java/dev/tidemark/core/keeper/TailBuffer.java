@@ -246,17 +246,28 @@ final class TailBuffer<S> {
    * LocalTailTest}). A search that still comes has it replayed.
    */
   private void dropIfUnused(long nowMs) {
-    if (searched || running != null) {
-      searched = false;
+    if (takeSearched() || running != null) {
       searchedAtMs = nowMs;
     } else if (nowMs - searchedAtMs >= Timing.LAG_MS || !tail.hasAmpleRoom()) {
       reach(emptyThrough(Math.min(readable(), contents.first - 1)));
     }
   }
 
+  /** Whether a search has come since this was last asked. */
+  boolean takeSearched() {
+    boolean was = searched;
+    searched = false;
+    return was;
+  }
+
   /** The slice takes no more searches. Those that are running keep the buffer that they read. */
   void close() {
+    stop();
     contents = emptyThrough(start);
+  }
+
+  /** It takes no more entries. */
+  void stop() {
     abandoned = running != null;
     wanted.values().forEach(each -> each.waiters().forEach(tail.io::post));
     wanted.clear();

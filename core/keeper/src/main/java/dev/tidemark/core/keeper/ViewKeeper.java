@@ -68,6 +68,14 @@ public final class ViewKeeper<S> {
     /** Deletes the file that a free has kept, or is about to. */
     void delete(StoredObject object);
 
+    /** Says that a slice stays open only for pinned cursors, until {@link #close}. */
+    default void keep(PinnedSnapshot<S> slice) {}
+
+    /** Whether a pinned slice is to be parked although there is room for it. It is a fault hook. */
+    default boolean parksAtOnce() {
+      return false;
+    }
+
     /** Starts writing an open slice's marks to the disk, and says how many bytes they take. */
     long park(ParkedSlice slice, S opened);
 
@@ -108,6 +116,7 @@ public final class ViewKeeper<S> {
   final String id;
   final QueryRouter entry;
   final Parking<S> parking;
+  final KeptSlices<S> kept;
   final DueTails dueTails = new DueTails();
   private final Pages pages;
   private final Set<Lease.Id> awaitedLeases = new HashSet<>();
@@ -153,7 +162,8 @@ public final class ViewKeeper<S> {
     this.io = io;
     this.parking = new Parking<>(io, pinDiskBytes);
     this.ledger = new ResidentLedger(self.budgetBytes(), io, parking, nowMs);
-    this.pages = new Pages(ledger, parking, io);
+    this.kept = new KeptSlices<>(ledger, parking, io);
+    this.pages = new Pages(ledger, parking, kept, io);
     this.conversation = new Conversation(incarnation);
     this.nowMs = nowMs;
     this.heat = new HeatMeter(self.cores(), nowMs);
@@ -326,6 +336,11 @@ public final class ViewKeeper<S> {
           new TidemarkException(
               ErrorCode.VIEW_NOT_HELD, "node " + id + " no longer keeps the pinned version"));
     } else {
+      // The page came a moment before the buffer had its length.
+      PinnedSnapshot<S> open = parking.findOpen(lease, views, slice.length());
+      if (open != null) {
+        kept.park(open);
+      }
       pages.add(slice, views.shards(), reader, nowMs + Timing.TICK_MS + timeoutMs);
     }
   }
@@ -413,6 +428,7 @@ public final class ViewKeeper<S> {
         toOpen.remove(collection);
       }
     }
+    kept.advance(nowMs);
   }
 
   /** The second half of {@link #advance}. */
@@ -499,10 +515,20 @@ public final class ViewKeeper<S> {
    * @throws TidemarkException if it does not hold one of those very views
    */
   public List<SliceAt<S>> acquire(String collection, List<SliceId> views, long length) {
+    return acquire(collection, views, length, null);
+  }
+
+  /** The same for a page of a pinned cursor, whose lease may have kept its slices open. */
+  public List<SliceAt<S>> acquire(
+      String collection, List<SliceId> views, long length, Lease.@Nullable Id lease) {
     LocalCollection<S> local = published.get(collection);
     var held = new ArrayList<SliceAt<S>>(views.size());
     for (SliceId wanted : views) {
       SliceAt<S> found = local == null ? null : local.find(wanted, length);
+      if (found == null && lease != null) {
+        PinnedSnapshot<S> open = parking.findOpen(lease, wanted, length);
+        found = open == null ? null : open.buffer().at(length);
+      }
       if (found == null || !found.slice().references.tryAcquire()) {
         held.forEach(each -> each.slice().release());
         throw new TidemarkException(

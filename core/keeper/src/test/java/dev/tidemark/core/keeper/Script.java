@@ -55,6 +55,10 @@ final class Script implements ViewKeeper.Io<String> {
   CollectionSpec spec = spec("shop", 1);
   Session session = Session.NONE;
   long sequence;
+
+  /** Whether a pinned slice may stay in memory. */
+  boolean keeps;
+
   private long nowMs;
   private long lastRoute;
 
@@ -314,6 +318,11 @@ final class Script implements ViewKeeper.Io<String> {
   public long park(ParkedSlice slice, String opened) {
     decisions.add("park " + slice.id().viewVersion());
     return 0;
+  }
+
+  @Override
+  public boolean parksAtOnce() {
+    return !keeps;
   }
 
   @Override

@@ -44,7 +44,8 @@ final class TailReads {
   }
 
   /**
-   * Runs {@code answer} once the rows in service are counted. A busy node builds no length unasked.
+   * Runs {@code answer} once the rows in service are counted. A node counts them unasked only at a
+   * tick.
    */
   void whenCounted(CollectionRuntime runtime, Runnable answer, Consumer<TidemarkException> refuse) {
     ReplicaSet collection = runtime.replicas();

@@ -24,7 +24,7 @@ public sealed interface TailNews {
   /**
    * All that its shards have above {@code after}, up to {@code through}.
    *
-   * @param counted whether it is to build them at once, and report their rows
+   * @param counted whether it is to report their rows at once
    */
   record Entries(
       String collection, long after, long through, List<TailEntry> entries, boolean counted)

@@ -38,7 +38,7 @@ public final class EventLog implements AutoCloseable {
     if (out != null) {
       String name =
           slice.spec().name() + "/" + slice.id().shards() + "@" + slice.id().viewVersion();
-      write(kind, name, kind == Kind.OPEN ? slice.objects() : List.of());
+      write(kind, name, kind == Kind.CLOSE ? List.of() : slice.objects());
     }
   }
 

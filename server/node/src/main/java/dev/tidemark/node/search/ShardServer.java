@@ -202,7 +202,7 @@ public final class ShardServer implements Turns.Cores {
       Ask ask, List<SliceId> views, Lease.@Nullable Id lease) {
     List<SliceAt<View>> slices;
     try {
-      slices = keeper.acquire(ask.collection(), views, ask.length());
+      slices = keeper.acquire(ask.collection(), views, ask.length(), lease);
     } catch (TidemarkException notHeld) {
       return lease == null
           ? searchOnceOpen(ask, views, notHeld)

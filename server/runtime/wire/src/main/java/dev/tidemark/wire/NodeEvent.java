@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One line of the event log that a query node writes for a fault test to check.
  *
  * @param timeMs by the machine's clock
- * @param slice for {@code OPEN} and {@code CLOSE}: the collection, shards and view version
+ * @param slice for {@code OPEN}, {@code KEEP} and {@code CLOSE}: the collection, shards and view
+ *     version
  * @param objects their {@link StoredObject#id ids}; none for {@code CLOSE}
  * @param bytes their charge
  */
@@ -29,6 +30,8 @@ public record NodeEvent(
     CLOSE,
     FREE,
     FREED,
-    FREE_FAILED
+    FREE_FAILED,
+    /** A slice that has been replaced stays open for pinned cursors. */
+    KEEP
   }
 }

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 
@@ -16,6 +17,10 @@ final class Holdings {
   private static final class Stay {
     final long loadMs;
     final long bytes;
+
+    /** When slices that have it were kept for pinned cursors. */
+    final List<Long> keptMs = new ArrayList<>(0);
+
     long loadedMs = Long.MAX_VALUE;
     long freeMs = Long.MAX_VALUE;
     long goneMs = Long.MAX_VALUE;
@@ -51,6 +56,11 @@ final class Holdings {
       case LOAD -> load(event);
       case LOADED -> stayOf(event).ifPresent(stay -> stay.loadedMs = now);
       case OPEN -> open(event);
+      case KEEP ->
+          event.objects().stream()
+              .map(resident::get)
+              .filter(Objects::nonNull)
+              .forEach(stay -> stay.keptMs.add(now));
       case CLOSE -> close(event);
       case FREE -> free(event);
       case FREED, LOAD_FAILED -> leave(event.objects().getFirst(), now);
@@ -135,6 +145,15 @@ final class Holdings {
         .skip(1)
         .filter(stay -> stay.loadMs < atMs && atMs < stay.goneMs)
         .anyMatch(stay -> stay.goneMs != Long.MAX_VALUE && wanted.test(stay.loadMs));
+  }
+
+  /** When the object's stay at {@code atMs} had last been kept for pinned cursors, if it had. */
+  Optional<Long> lastKept(String object, long atMs) {
+    return stays.getOrDefault(object, List.of()).stream()
+        .filter(stay -> atMs < stay.goneMs)
+        .flatMap(stay -> stay.keptMs.stream())
+        .filter(keptMs -> keptMs <= atMs)
+        .max(Long::compare);
   }
 
   /** What took room at every moment between the two, with its charge. */

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -127,7 +128,7 @@ final class MemoryCheck {
       List<String> kept =
           heldThroughout(node, status.exchange(), 0).keySet().stream()
               .filter(superseded)
-              .filter(object -> !wasLentToAPage(node, object, status))
+              .filter(object -> !isHeldForAPin(node, object, status))
               .toList();
       if (!kept.isEmpty()) {
         findings.breach(
@@ -140,10 +141,10 @@ final class MemoryCheck {
   }
 
   /**
-   * A pinned cursor's page loads its old version from disk, which status does not count. The loan
-   * must end within promise 5's minute of the last such page.
+   * Status does not count what a node keeps open for a pinned cursor, or loads from disk for its
+   * page. Either must end within promise 5's minute of the last page, or of when it was kept.
    */
-  private boolean wasLentToAPage(String node, String object, Status status) {
+  private boolean isHeldForAPin(String node, String object, Status status) {
     Holdings holdings = nodes.get(node);
     Exchange now = status.exchange();
     List<Exchange> pages =
@@ -153,8 +154,16 @@ final class MemoryCheck {
             .map(Search::exchange)
             .filter(page -> page.sentUs() <= now.doneUs())
             .toList();
-    return holdings != null
-        && pages.stream().anyMatch(page -> now.sentUs() <= page.doneUs() + DeadlineCheck.FREE_US)
+    if (holdings == null) {
+      return false;
+    }
+    boolean read =
+        pages.stream().anyMatch(page -> now.sentUs() <= page.doneUs() + DeadlineCheck.FREE_US);
+    Optional<Long> keptMs = holdings.lastKept(object, now.sentUs() / 1_000 + skewMs);
+    if (keptMs.isPresent()) {
+      return read || now.sentUs() <= keptMs.get() * 1_000 + DeadlineCheck.FREE_US;
+    }
+    return read
         && holdings.wasLent(
             object,
             now.sentUs() / 1_000,

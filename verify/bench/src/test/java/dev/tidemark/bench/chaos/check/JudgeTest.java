@@ -306,6 +306,21 @@ class JudgeTest {
   }
 
   @Test
+  void aSliceThatIsKeptForAPinMustGoWithinAMinuteOfItsLastPage() {
+    var story = new Story();
+    story.log.removeIf(event -> event.timeMs() == 30_000);
+    story.log(100, Kind.FREED, "a");
+    story.events.add(Story.status(42, 6, 20, Set.of("b")));
+    assertThat(story.broken()).containsExactly(Rule.HONEST_STATUS);
+
+    story.log(30, Kind.KEEP, "a");
+    assertThat(story.broken()).isEmpty();
+
+    story.events.add(Story.status(95, 6, 20, Set.of("b")));
+    assertThat(story.broken()).contains(Rule.HONEST_STATUS);
+  }
+
+  @Test
   void aHistoryIsReadBackFromSeveralMachines(@TempDir Path dir) throws IOException {
     var story = new Story();
     try (var recorder = new Recorder(Files.createDirectory(dir.resolve("driver")))) {
