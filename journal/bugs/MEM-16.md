@@ -19,3 +19,5 @@ Rows that still waited behind next did not count ten times either. The second ca
 **Still open.** A patch that outgrows its estimate needs room for all its rows beside the old ones, and holds up its collection's later writes. 0.4.0 weighed patches [too lightly](ROW-11.md), and an index can grow more than tenfold. `UnbuiltPatchesTest.itIsServedWithoutMoreRoom` and `PatchBeforeRebuildTest.itIsServed` are expected to fail. Storing the rows a segment at a time would show a part of a batch. The version before the patch needs all the old rows, and the one with it all the new, so both are resident unless the collection goes unserved in between. It is `blocked` with the bytes that it lacks, and shards move for it. `SealChargesTest` shows the growth on the real engine, with short codes that go from `whitespace` to `folded`.
 
 Two cures were built. [Rewriting the collection in the store](../turning-without-room.md) forces a promotion. The commit "Try weighing patches by the most that any analyzer makes of their rows" uses the bound of [ROOM-9](ROOM-9.md). A patch of 64 MB of rows then needed 21 GB, so a rebuild would stop most feeds of patches. The same estimate also says whether a saved sleeper may wake.
+
+**With [exact charges](../exact-charges.md)** this is left only for patches in writes of over 128 KB. A small patch is served from a buffer, which takes no more under any analyzer. If its rows then outgrow their estimate, only its flush waits. The large ones still need a base that holds a patch of text as a buffer does, with only the fields that it names, so that their rows can be stored a segment at a time.

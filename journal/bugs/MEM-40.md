@@ -25,3 +25,5 @@
 | Plain ones. | It locked in two of three runs, after 38,030 and 49,501 deletes. Release 0.5.0 locked after 9,531. | A split of fresh segments prunes nothing. A segment whose rewrite then finds no room is left alone, though a cleaning run would free all of it. | It freed the node. |
 
 `RewriteSizeTest.norDoTheyGrowIfTheirIdsWereOnceDeletedWithRevisions` is expected to fail. It shows the rewrite of the first case, which grows from 321 to 597 KB, and not the locked node. The second case has no test. An untried idea for it is to offer such a segment one cleaning run by itself, as a last resort.
+
+[Exact charges](../exact-charges.md) change neither case, since both are rewrites of stored segments. The first needs a compaction that can renew an expiring revision without writing its row again, which is a new kind of mark in the segments' format.

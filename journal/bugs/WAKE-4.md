@@ -41,3 +41,5 @@ We had guessed that the ledger lacked a margin, and meant to let a sleeper wake 
 | `on_demand`, with that room | 111,500 | all |
 
 It lost, because the catalog cannot tell a row's id from its values. So every collection of small rows would pay, though nearly none needs the room, and one that is full already gains nothing. What is left to try is to have builders count the rows that need it, or to keep deleted rows' revisions on the nodes' disks.
+
+A refusal now [names revisions](MEM-43.md) where they have filled a node. For a delete to be paid for with its row, a segment's entry must say what its rows would take as revisions, and the ledger must keep the larger figure. That is a new field in what members digest, so it needs feature level 3, and it helps only the segments that are built after it. It is not built.
