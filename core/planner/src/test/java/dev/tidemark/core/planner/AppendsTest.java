@@ -83,6 +83,19 @@ class AppendsTest {
   }
 
   @Test
+  void anyNumberOfWritesMayWaitToBeServedUntilTheyLag() {
+    rig.pass(6_000);
+    rig.checks = false;
+    var delete = new ShardLines(0, new byte[30], 1, 1, 0, 0);
+    IntStream.range(0, 4_500).forEach(_ -> rig.call(append(spec(), row(10))));
+
+    rig.pass(1_000);
+
+    assertThat(refusal(append(spec(), row(10)))).isEqualTo(ErrorCode.BACKLOG);
+    assertThat(refusal(append(spec(), delete))).isEqualTo(ErrorCode.BACKLOG);
+  }
+
+  @Test
   void aQuotaRefusesSlightWritesAtOnceHasOthersWeighedAndTakesDeletes() {
     rig.write("shop", 8 * Rig.MB);
     rig.call(new Call.SetQuota("shop", 8 * Rig.MB));

@@ -81,8 +81,13 @@ public final class PushBack {
         : beforeBuilding(runtime);
   }
 
+  /**
+   * Entries count only once they lag. A quarter of a second of a busy feed is so many, and the
+   * retries of its refused writes then kept it behind ({@code AppendsTest}).
+   */
   private static boolean hasTooMany(ReplicaSet collection, boolean onlyDeletes) {
-    return collection.backlog().seals().size() + collection.waitingEntries()
+    int entries = collection.lagMs() > MAX_LAG_MS ? collection.waitingEntries() : 0;
+    return collection.backlog().seals().size() + entries
         >= MAX_WAITING_SEALS * (onlyDeletes ? 2 : 1);
   }
 
