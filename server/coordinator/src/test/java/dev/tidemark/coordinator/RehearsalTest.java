@@ -29,6 +29,7 @@ class RehearsalTest {
     var catalog = new Catalog();
     List.of(
             new CatalogRecord.LevelRaised(FeatureLevels.SUPPORTED.highest()),
+            new CatalogRecord.LevelRaised(FeatureLevels.SUPPORTED.highest()),
             new CatalogRecord.NodeSet(new Registration(node, false, 0)),
             new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())),
             new CatalogRecord.Placed("shop", Placement.NONE.assign("n1", ShardSet.of(0))),
