@@ -75,9 +75,9 @@ record Acknowledgements(Supplier<Optional<String>> lease, @Nullable Archive arch
     return guard(Kind.CHANGE, answer);
   }
 
-  /** For a whole restore, which comes before any lease. */
+  /** For a whole restore, which comes before any lease. Without a store there is no archive. */
   CompletableFuture<?> awaitArchive() {
-    return awaitArchiveIf(true);
+    return awaitArchiveIf(archive != null && archive.hasStore());
   }
 
   private <R> CompletableFuture<R> guard(Kind kind, Supplier<CompletableFuture<R>> answer) {
