@@ -92,7 +92,8 @@ class PagedRestoresTest {
     List<Path> files = backUp();
     Files.write(files.getFirst(), new byte[(int) Files.size(files.getFirst())]);
     assertThatThrownBy(BackupLocation.of(dir.resolve("backup"))::manifest)
-        .hasMessageContainingAll(files.getFirst().getFileName().toString(), "corrupt");
+        .hasMessageContainingAll(
+            files.getFirst().getFileName().toString(), "the backup is damaged");
 
     Files.delete(files.getLast());
     assertThat(backUp()).doesNotContainAnyElementsOf(files);

@@ -41,7 +41,7 @@ class SnapshotCost {
   private static final int SECONDS = Integer.getInteger("seconds", 40);
   private static final int COLLECTIONS = 200;
   private static final int ROW_BYTES = 1_000;
-  private static final int WRITES_PER_BATCH = 100;
+  private static final int WRITES_PER_BATCH = Integer.getInteger("writes", 20_000) / 200;
   private static final long BATCH_NANOS = 5_000_000;
   private static final List<Member> MEMBERS =
       Stream.of(1, 2, 3).map(it -> new Member("c" + it, "localhost:" + it)).toList();
@@ -128,7 +128,7 @@ class SnapshotCost {
     }
     while (nextToEmpty == 0) {
       leader = leaderOf(group);
-      var _ = leader.append(batch()).exceptionally(_ -> false).join();
+      var _ = leader.append(batch(1_000)).exceptionally(_ -> false).join();
     }
     run("steady", group, SECONDS);
 
@@ -177,7 +177,7 @@ class SnapshotCost {
     long snapshot = leader.log.snapshotIndex();
     long begun = System.nanoTime();
     for (int at = 0; at < batches; at++) {
-      List<CatalogRecord> records = batch();
+      List<CatalogRecord> records = batch(WRITES_PER_BATCH);
       long due = begun + at * BATCH_NANOS;
       while (System.nanoTime() < due) {
         LockSupport.parkNanos(due - System.nanoTime());
@@ -201,9 +201,9 @@ class SnapshotCost {
   }
 
   /** In place of a flush, the collection that has waited longest is dropped and created again. */
-  private List<CatalogRecord> batch() {
+  private List<CatalogRecord> batch(int writes) {
     var records = new ArrayList<CatalogRecord>();
-    for (int write = 0; write < WRITES_PER_BATCH; write++) {
+    for (int write = 0; write < writes; write++) {
       int at = random.nextInt(COLLECTIONS);
       var line = new StringBuilder();
       while (line.length() < ROW_BYTES) {
@@ -215,7 +215,7 @@ class SnapshotCost {
       heldBytes[at] += line.length();
       allBytes += line.length();
     }
-    if (allBytes > HELD_BYTES) {
+    while (allBytes > HELD_BYTES) {
       int at = nextToEmpty++ % COLLECTIONS;
       records.add(new CatalogRecord.Dropped("shop" + at));
       records.add(created(at));

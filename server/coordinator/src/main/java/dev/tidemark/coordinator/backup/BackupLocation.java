@@ -56,7 +56,9 @@ public record BackupLocation(Volume volume) implements RestoreSource, Closeable 
     String key = key(Manifest.objectOf(file));
     byte[] bytes = read(key);
     if (!file.matches(bytes)) {
-      throw new IOException("%s in %s is missing or corrupt. %s".formatted(key, volume, remedy()));
+      throw new DamagedSourceException(
+          "%s is damaged: %s is missing or fails its checksum. %s".formatted(this, key, remedy()),
+          file.name());
     }
     return bytes;
   }
