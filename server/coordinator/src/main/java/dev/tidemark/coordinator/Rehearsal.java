@@ -59,7 +59,9 @@ final class Rehearsal implements Planner.Io {
   Rehearsal(Catalog catalog, PlannerSettings settings) {
     this.catalog = catalog;
     // An upgraded cluster takes its first small writes just after it is finalized.
-    catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.SUPPORTED.highest()));
+    if (catalog.level() < FeatureLevels.THIRD) {
+      catalog.replay(new CatalogRecord.LevelRaised(FeatureLevels.THIRD));
+    }
     planner = new Planner(catalog, settings, this, 0);
   }
 
