@@ -286,6 +286,36 @@ class WriteBufferTest {
     asked.forEach(each -> check(buffer, each));
   }
 
+  /** These lines are so long that a step takes 64, which is just where a length's layers end. */
+  @Test
+  void theStepsOfASearchThatRanOutOfTimeMisleadNoOther() throws IOException {
+    begin(0);
+    shelf.seal(rows(900, n -> "{'id':'p%d','price':%d}".formatted(100 + n, n)));
+    IntFunction<String> patch =
+        _ ->
+            "{'id':'p%d','_patch':true,'price':%d,'notes':'%s'}"
+                .formatted(
+                    random.nextInt(100, 1_000), random.nextInt(100, 1_000), ".".repeat(2_000));
+    write(rows(1_024 + 64, patch));
+    SearchRequest cheap = SearchRequest.builder().filter(List.of(Filter.lt("price", 500))).build();
+    var asked = new Asked(tail.getLast().change(), cheap, text(answer(build(tail), cheap)));
+    write(rows(1_000, patch));
+    WriteBuffer buffer = replayed();
+    Query query = Query.compile(shelf.spec(), cheap);
+    Searchable all = buffer.at(buffer.length());
+    Deadline soon = passingAfter(25);
+    assertThatThrownBy(
+            () -> all.search(query, shards, soon, HeapAllowance.unlimited(), IdleCores.NONE))
+        .hasMessageContaining("deadline");
+    check(buffer, asked);
+  }
+
+  private static Deadline passingAfter(int looks) {
+    var left = new AtomicInteger(looks);
+    return () ->
+        left.getAndDecrement() > 0 ? Shelf.noDeadline() : System.nanoTime() - 1_000_000_000;
+  }
+
   private String patchOfOneField() {
     int n = random.nextInt(100);
     List<String> values =
@@ -308,12 +338,7 @@ class WriteBufferTest {
         (copy, query, some) -> {
           while (true) {
             // The search itself asks for the time about 35 times, and each step once.
-            var looks = new AtomicInteger();
-            Deadline soon =
-                () ->
-                    looks.incrementAndGet() > 45
-                        ? System.nanoTime() - 1_000_000_000
-                        : Shelf.noDeadline();
+            Deadline soon = passingAfter(45);
             try {
               return copy.search(query, some, soon, HeapAllowance.unlimited(), IdleCores.NONE);
             } catch (TidemarkException e) {
