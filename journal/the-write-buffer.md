@@ -1,101 +1,112 @@
 # The write buffer
 
-The engine has a write buffer that no copy uses yet, from commit 8b2cc572. Its answers are right. **It is not fast enough:** a write of `prices` costs about 96 µs where the aim is 50, and it has no charge yet. The writer's half should stay. The readers of whole rows should be replaced, as the last section says.
+A copy searches its tail in an append-only buffer. A write of `prices` costs the engine 25 to 36 µs, where built segments took 67 to 105, and is charged 1,450 bytes, where they were charged 9,800. Searches beside a fast feed of patches only reach the edge of their aim, and a little is still built for a length, as the last section says. [Copies on the buffer](copies-on-the-buffer.md) has the node's side.
 
 ## The problem
 
-A copy builds tiny segments and opens a slice for nearly every length of its tail. That is the largest cost of a price feed, and it makes a write's charge a guess: 9,800 bytes for lines of 467. A throwaway prototype searched an append-only buffer in place, at a fifth of the CPU. But it had a second evaluator, and lacked conditions, revisions, arrays, cursors, vectors, groups and patches of text.
+A copy built tiny segments and opened a slice for nearly every length of its tail. That was the largest cost of a price feed, and it made a write's charge a guess. A throwaway prototype searched a buffer in place at a fifth of the CPU, but it had a second evaluator, and lacked half of the features.
 
-The product must run the same filters, sorts, counters and scorers on the buffer as on segments. Those lean on three things that an append-only buffer lacks:
-
-1. Rows are in order of shard and id. `Edge`, `IdMerge`, `OrderedWalk` and every range of shards use that.
-2. A column's ordinals are in the order of its values, with the rows of each listed.
-3. A text index is a sorted `Dictionary`, with each term's rows in order.
+The product must run the same filters, sorts, counters and scorers on the buffer as on segments. Those lean on three things that an append-only buffer lacks: rows in order of shard and id, ordinals in order of value, and a sorted dictionary. So something has to be sorted as lines come. The design is about doing that once, and then only merging.
 
 ## The design
 
-`Slice.newBuffer()` gives a `WriteBuffer`, which has `append(entry)`, `length()` and `at(length)`.
+**The writer, in `engine.buffer`, sorts and indexes nothing.** Each line becomes one `RowState` of 48 bytes, which points to its line and to its id's state before. `RowHistory` decides whether it applies. States are listed by the segment that they change, and *arrivals*, the new whole rows, have a list too. A length is a binary search in those lists. A row's values are read back through its last few patches. Every twelve or more, a summary says which line has each field, so a hot row stays quick to read.
 
-**The writer's half is `engine.buffer`.** Each line becomes one immutable `RowState`. `RowHistory` decides whether the line applies, and gives the row's shape and revision. A state holds no value: for each field it points to the state whose line has it, or to the stored row. So a patch holds only what it names, text too. States are listed by the segment whose row they change, and *arrivals*, the rows that need indexes of their own, have a list too. Every state has its write's number, so a length is a binary search in those lists. Nothing is written in place but an id's latest state. The prototype's deaths were, and here a row's death is its next state.
+**Searches make the readers, in `flat`,** for the fields that they read and the lines that are new.
 
-**The readers' half is in `flat`.** The writer sorts and indexes nothing. A search makes what it reads, for the lines that are new since the last search that read that field, and leaves it for the next. Searches race without a lock, since all of it follows from immutable states.
-
-| class | shows | as |
+| what | shown as | how it grows |
 | --- | --- | --- |
-| `ChangedSegment` | deletes, rewrites and column patches of a segment's rows | dead rows, and a stack of ordinary `Layer`s for each field that is read |
-| `BufferRun` | neighbouring arrivals | a segment with only ids, whose columns and indexes are written when first read. Hits are printed from the lines. |
-| `BufferRuns` | all arrivals | runs that are joined four at a time, up to 256 KiB. All lengths share them, and later rows are masked. |
+| arrivals | `BufferRun`: a segment with only ids | A run is merged into the one before unless that has eight times its rows. All lengths share the runs, and later rows are masked. |
+| a run's columns, terms and vectors | *pieces*, by `RunReader` | A merged run merges the pieces that it finds, so a line is read once for a field. |
+| terms | `BufferedTerms` | They list texts by arrival, which never changes. So a merge copies bytes, and only a term that is asked for is turned into rows. |
+| patches of a column | the `Layer`s that stored patches have | `BufferLayers` cuts a segment's changes at multiples of 64, 1,024 and 32,768. The cuts follow from the count alone, so lengths share layers in any order. |
+| patches of a text | `TextLayer`s, cut in the same way | The row stays in its segment and its vector graph, and is masked in that one field's index. |
 
-No filter, sort, counter or scorer changed. The search code had to learn one thing: a run can have an id several times, so ids are looked up with `findLive`. The test found that at its first run.
+No filter, sort, counter or scorer changed. Text is read through `TermIndex`, which has a stored and a buffered kind.
 
-A row whose text or vector is patched arrives as a whole, as it does today, so its answers are today's. Its readers are as large as the row, which no line says, so a run with such a row keeps them in the node's `SearchCache`. A row with only column patches stays in its vector graph.
+Readers are made in steps of 128 KiB of lines, and each step is kept. A step asks the search's deadline and heap allowance first, through `BufferWork`. Small steps race, and large ones take turns.
 
-## What passes
+A row still *moves* to a run when a patch names its vector, or names a text while its segment has an older analyzer or format 2. Otherwise its answers would differ from those of the flush.
 
-`WriteBufferTest` compares whole answers, as JSON, with those of `TailParts` built from the same entries. It draws whole rows, upserts, deletes, conditions, revisions, arrays, and patches that set or remove numbers, keywords, dates, texts and vectors. Its searches have every key, with cursors and typos. It asks at each new length, at old ones in any order, after a replay, on a split copy, and from three threads beside the writer. Between buffers the base takes flushes, seals that overtake entries, compactions, new analyzers and new fields, and revisions age. It runs six seeds, and has passed 48 with `-Dseeds=48`.
+## The charge
 
-Seven mutants each fail it: a line's age dropped, the revision not carried from one state to the next, deaths not undone for an older length, later layers kept for one, removed fields kept, later arrivals not masked, and a cursor that stops among one id's rows.
+We first tried to bound the worst case from the line. That needs the analyzer, so the entry would analyse each text and a new analyzer would break the bound. It also needs a fixed part for every field, level and segment, which came to 23 KB for `prices` and over 1 MB for a wide collection. And no line says how large a moved row is.
 
-It does not cover a base with a vector graph or in format 2, patches with the old limit on a row's length, keywords past the limit of searched bytes, a run that is cut by its size, a reader that the cache has evicted, or a search that is split among cores.
+**So the charge is a budget, which the buffer keeps to.** `BufferCharge` has the line, an exact bound on its state, and an estimate of its readers from one scan of its values. `BufferReaders` keeps readers as far as the lines have paid, and puts the rest in the node's `SearchCache`, which has a fixed 48 MiB. That one rule covers all three cases. The estimate need only be good enough for usual lines never to reach the cache.
 
-## The options, and their numbers
+These are bytes for a write with its entry, after searches have made their readers. The charge leaves out 16 KiB for each buffer.
 
-The trial gives 20 collections of 1,600 rows 400 writes of `prices` each, in turn, with one of its searches after every five. Every answer is compared with today's. It asks each search twice, and a write's cost is its own time plus a fifth of what the first asking took over the second. These are µs of one thread's CPU, **on a machine with a load of over 100**. Three rounds differed by under 7%. The tuning below had 10 collections.
-
-| option | appending | left to searches | a write | a search, asked again | with no tail |
+| | its lines | charged | heap at 15 writes | at 140 | at 1,000 |
 | --- | --- | --- | --- | --- | --- |
-| today: segments and a slice for each length | 137 | 4 | 141 | 202 | 129 |
-| **runs and layers, made by searches** | 9 | 87 | **96** | 222 | 129 |
-| the prototype, on 0.6.0's engine | 18 | 9 | 27 | 103 | 81 |
+| `prices` | 460 | 1,450 | 1,720 | 1,250 | 1,060 |
+| only patches | 115 | 660 | 800 | 580 | 550 |
+| only whole rows | 2,480 | 6,050 | 5,400 | 4,200 | 3,680 |
 
-The prototype's line is from another build, run at the same time. There today's way took 142 for a write and 139 for a search, so compare writes across the lines, and searches only within a build. We did not find out why a search with no tail is slower than on 0.6.0, at 129 against 81. It is not the buffer: slices of 1,600 and 16,600 rows with no tail took 394, 366 and 375 µs a search before this change, and 386, 359 and 379 after it, run side by side. Nothing was timed on an idle machine, and no buffer of over 1,000 lines.
+The lines and the objects that carry them are 750 of the 1,450. So a charge of 1,000 needs the lines kept without an object for each shard.
 
-| tried on the runs | a write and its share of searches, µs |
+The sizes assume references of four bytes. A node on a machine of over 80 GB had eight, since its heap could pass 32 GB, and now asks for four.
+
+Nothing in the buffer limits its lines. The planner asks for a flush at 16,384. A replay takes 2 to 6 µs a line, and a segment gains one layer for each 32,768 patches.
+
+## The numbers
+
+The trial gives 20 collections of 1,600 rows 400 writes of `prices` each, in turn, and compares answers with those of built segments. It asks each search twice. A write's cost is its own time plus its share of what the first asking took over the second, less the same difference with no tail. These are µs of one thread's CPU, in three runs of each commit in turn, on a machine that ran only a dozen such trials at once. Its cores waited 1, 35 and 1 s for the host in the first buffer's runs, and 2, 153 and 25 s in this one's. Runs differ by up to 40%.
+
+| a write | built segments | the first buffer, 7d84d6e0 | this one |
+| --- | --- | --- | --- |
+| a search after every five | 67, 93, 105 | 51, 57, 49 | **25, 31, 36** |
+| a search after each | 111, 137, 151 | 69, 85, 77 | 36, 47, 44 |
+| the same, each up to 40 writes behind | | 194, 227, 190 | 54, 59, 78 |
+| 16 segments, up to 16,000 lines, every five | 114, 121, 146 | 80, 88, 70 | 42, 38, 49 |
+
+Appending is 4 to 7 µs of that. Searches are also slower beside any tail than with none. If that is counted against the writes too, the first row is 31, 36 and 44 against 76, 106 and 120, and the last is 70 to 75 against 152 to 202.
+
+| a search beside a resting tail, built / buffer | 0 lines | 1,000 | 16,000 |
+| --- | --- | --- | --- |
+| 1,600 rows | 123 / 123 | 189 / 161 | 382 / 217 |
+| 16,600 rows in 16 segments | 591 / 582 | 661 / 707 | 806 / 606 |
+
+Those are medians of the three runs. With no lines both run the same code, and differed by up to 10%. At 1,000 lines on 16 segments the buffer was 1 to 14% slower.
+
+Each change was also undone alone, in the same runs.
+
+| without | a write, against 25, 31 and 36 |
 | --- | --- |
-| as they are | 133 to 137 |
-| joining runs' text indexes with `PostingsMerge`, so that each text is analysed once | 137 to 139 |
-| joining eight runs at a time, and layers from 12 cells in place of 32 | 141 to 148 |
-| merging, two runs at a time, and layers from 8 cells | 150 to 152 |
+| merging a run's pieces, so that each run reads its lines again | 51, 62, 62 |
+| merging layers | 36, 48, 53 |
+| taking a phrase of plain letters as its own terms, without the analyzer | 28, 39, 44 |
+| reading one value of a line, and not all of it | 26, 40, 37 |
+| merging numbers as longs | 27, 31, 39 |
+| printing a patched row's other fields where they lie | 24, 34, 34: within the noise |
 
-Of the first line, text indexes are 38%, layers 13%, columns 7% and appending 6%. Parsing lines again is 11%, spread over those and the hits.
+### The roofline
 
-**The wrong guess** was that a segment's own writers would be cheap once they ran only for the fields that are read. They are made for bulk. Each level of joining costs about 45 µs for a row of 75 words, whether it analyses or merges, and a row passes three levels.
+This is reasoned. A write has 460 bytes to parse, 2.5 ids to look up, 30 words to hash, sort and merge three times, and 2 cells to place and merge about 30 times. At 1 to 3 ns a byte, 300 ns a lookup, 100 ns a word and 10 ns a merged cell, that is about 6 µs, so we are at four to six times the limit. In a profile, text was three tenths of a write, layers three tenths, appending a fifth, and runs with their columns the rest. No method had over a twentieth, and much of it looked like waiting for memory.
+
+## What failed
+
+- **A segment's own writers, run only for the fields that are read.** That was the first buffer. They are made for bulk, and each level of joining cost 45 µs for a row of 75 words, whether it analysed or merged.
+- **Merging alone.** With pieces and layers merged, a write on a busy machine still cost what it had. Analysis and parsing had to become cheaper too.
+- **A byte of bits for the fields that a list's patches name.** `stock` shared a bit with `body`, so each text search parsed every patch of stock. A list now has 64.
+- **Sending a field's whole index to the cache** once it passed the budget. An index above 48 MiB was then made again by each search. Now only the unpaid pieces go.
 
 Not built:
 
-- **Unsorted ordinals behind an interface, as in Pinot's mutable segments.** Filters, sort keys, walks and counters would each need a second way, which is a second evaluator by another name, and a virtual call for each row of every search.
-- **Runs built by the writer.** The newest row must be searchable at once, so that is today's cost at one write a length.
+- **Unsorted ordinals behind an interface, as in Pinot's mutable segments.** That would build nothing for a length. But filters, sort keys, walks and counters would each need a second way.
+- **Sorted pointers to each row's own terms,** as the prototype had. Every comparison follows a pointer, and a term stands once for each row.
+- **One run for all arrivals.** Each new row would renumber all the others.
 
-## Bytes
+## The tests
 
-This is the heap for a write, with its lines of about 455 bytes, after searches have made their readers. An empty buffer takes 1.5 KB.
+`WriteBufferTest` compares whole answers, as JSON, with those of segments that were built from the same entries. It draws every kind of line and search, and asks at new and old lengths, after replays, on split copies and beside the writer, across flushes, seals, compactions and new definitions. It also has a vector graph, format 2, 0.6.0's limit on a row's length, keywords past the searched limit, runs that are cut by length, no cache, split searches, 74,000 patches, and searches that run out of time or heap.
 
-| writes in the buffer | `prices` | only patches | only whole rows |
-| --- | --- | --- | --- |
-| 15 | 2,200 | 870 | 6,730 |
-| 140 | 1,560 | 700 | 5,260 |
-| 1,000 | 1,240 | 580 | 5,000 |
+`BufferChargeTest` walks the heap for thirteen kinds of line, seven analyzers and the widest definition, at 1 line and at hundreds or thousands.
 
-A write has 2.5 lines. A bound from the line and the definition alone comes to about 2,020 bytes: 490 for the lines, 650 for states and ids, 220 for columns, and 670 for text if no term is shared. That is a fifth of today's charge, and above the aim of 1,500. It was only worked out, and leaves out the fixed cost of runs and layers, which shows at 15 writes.
+Six mutants each fail one of them: no budget, no deadline, no heap allowance, a replaced text left unmasked, a whole index sent to the cache, and a timed-out search's step taken for a finished layer.
 
 ## What is left
 
-**To reach 50 µs and 1,500 bytes,** in order of gain. `BufferedRows`, the `WriteBuffer` interface and the test need not change.
-
-1. Text, about 50 µs a write. Analyse each row once, into its own terms, and index only sorted pointers to them, as the prototype does for about 15. Then a row's bytes are also exact. `TextIndex` must become abstract in about a dozen methods: those of `Dictionary`, and `find`, `placeOf`, `textAt`, `countAt`, `listedAt`, `isRepeated`, `postingsAt`, `rowsAt` and `lengths`. A term's rows can be mapped and sorted when a search asks for that term, so the matchers and scorers stay as they are.
-2. Layers, about 17 µs. The top layer is written again at each length, through `LayerWriter`'s hashing and sorting. Its cells are sorted already, so a merge would do.
-3. Columns and hits parse a whole line for one field. Keep each arrival's column values as `SortableBytes`, and print a patched row's other fields through `RowPrinter`'s direct way.
-4. States and ids are objects, of which a patch can take 270 bytes. The prototype's arrays took 50.
-5. With those, try one run for all arrivals, renumbered by a merge. That would leave nothing that is built for a length, and fewer segments to visit.
-
-**The charge** is not written. It needs a function of a line and the definition, a fixed part for each buffer and each of its base's segments, whose dead rows are copied, and a property test against what is held.
-
-**Before a copy can use it:**
-
-- Counts of live rows and ignored lines at a length, which `LiveRows` gives today. The states have both.
-- A search makes readers without asking its `HeapAllowance` or its deadline. The first search of a replayed buffer makes them all, so search it once before it serves.
-- A feed of text patches whose rows pass the cache's 48 MiB would have every search index them again. The cure is to leave such a row in its segment, and to search the patched field in the buffer's postings.
-- `discardAfter`, a new base and a new definition each take a new buffer, by replay. The keeper must keep the entries, since the buffer has only their bytes.
-- Entries that a seal has overtaken must be in the base, through `TailParts`. `append` refuses them, and `at` refuses a length below the base's newest write, which may be that seal's number.
-- A pin that is parked still needs `TailParts`, and so does an engine in the node's process that takes no edits.
-- Nothing caps a buffer's lines yet.
+- **Searches beside a feed of patches.** The aim is 1.3 times their CPU without. The trial gives the engine the rows, patches and searches of `bench patches`, with 300 searches a second and a new buffer after 65,500 patches. On its 5 million rows, one round on a busy machine gave 1.31 at 50,000 patches a second, and 1.28 at 10,000. On 1 million rows it gave 2.0 to 2.5, and 1.4 to 1.7. At 50,000 a second a search pays 1 to 2 ms whatever the size, partly to merge layers and partly to read them. The layers that flushes leave in the base are not in these figures.
+- **A length is not only a number.** The newest run and each field's top layer are written again when a search first asks for a new length. They have under 16 rows and 64 changes.
+- **The cache can still be overrun,** by over 48 MiB of readers that no line paid for: rows that patches of vectors have moved, keywords of over 64 bytes that searches filter by, or long words that no rows share. Searches are then slow until the flush, and still right. A vector layer, like the text one, would end the first.
+- A row with a patched text stays in its vector graph, where a flushed one is compared exactly. So a vector search may miss it before the flush, as it may miss any row of a graph.
