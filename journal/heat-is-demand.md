@@ -25,6 +25,8 @@ The report has the same field as in 0.6.0, so either release's planner reads eit
 
 The simulator's nodes now have cores (`SimCores`). In `HeatTest`, two nodes get a tenth of theirs and are offered 0.3 nodes' worth. They get more copies, and without the scale they get none.
 
+On four real nodes whose cores other work had nearly all taken, a flooded collection beside a feed got its third copy after 2.0 s, at a reported load of 1.17. That was one run.
+
 **A wrong model.** A simulated search stands for dozens of real ones, and at first a node reported its backlog as a count of them. Backlogged nodes then passed most searches to each other, and six nodes could not answer four nodes' worth. Real nodes report hundreds there, and are left alone. The model now reports milliseconds of work.
 
 ## What it costs
