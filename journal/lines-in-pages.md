@@ -46,6 +46,8 @@ Five million writes of 120 bytes to 1,200 skewed logs, on one thread of a busy m
 
 **This shows no gain in the latency of commits,** and a loss beside an empty member. No run reproduced the prototype's stalls of a second either. It shows that a gigabyte is carried with a snapshot every three seconds, for less CPU. Every run was ended by its time limit, so the CPU is for unequal work, and no run reached the end of the empty member's catching up.
 
+One longer run, on a busy machine, held 1 GB at 2,000 writes a second. A member with an empty disk caught up in 24 s with one snapshot, and commits meanwhile took 11 ms at p99 and 77 at worst.
+
 The wrong guess was that the old snapshots wrote far more. One was due only once the log outweighed the last, so both designs write about as much as the log does. The old one did it seldom and in one lump. The shared disk, which takes six times the 20 MB a second, probably sets these times, but that was not traced. Members on their own disks have not been measured.
 
 ## Not chosen
