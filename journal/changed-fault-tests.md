@@ -1112,3 +1112,14 @@ Nobody but their author has checked these.
 | The pins of `NodeProcessTest`, `DamagedFilesTest` and the keeper's `Script` set the knob `park_pins`. | They test the way through the disk, which a node with room no longer takes at once. |
 | The knob `busy` sends appends to another thread. The two mutants of a wrong length are in `TailBuffer`. `LocalTailTest` expects appends where it expected opens. | [No length is built](copies-on-the-buffer.md). |
 | A simulated patch that only carries a revision leaves its row's value alone. | The reference model and the real engine do. |
+
+## With exact charges
+
+Nobody but their author has checked these. Each had relied on a write being [charged twenty times its lines](exact-charges.md).
+
+| change | why |
+| --- | --- |
+| `Revised.byWorkers` pads its writes with short codes in place of spaces, in a line that the next replaces, and leaves 120 KiB of quota in place of 76. | The writes must not fit the quota until a worker has built them. With spaces they fitted, and no trial caught one in a worker. |
+| `SmallTailsTest` leaves each collection 16 KiB more. **This is weaker:** with the old room, writes get `backlog`. | That is what an empty buffer takes. |
+| `TailMergeTest` sends a burst of 6,000 writes in place of 3,000, and runs its faults on nodes that are 5% fuller. | No write was refused any more, and no flush merged. |
+| `TailRoomTest` leaves 15,000 more bytes beside pinned lines. | The buffer again. The same three writes fit, and the fourth does not. |

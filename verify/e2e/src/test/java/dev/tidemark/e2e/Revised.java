@@ -19,13 +19,21 @@ record Revised(String collection, String id) {
   static final List<String> COLLECTIONS = List.of("frozen0", "frozen1");
 
   static final String DEFINITION =
-      "{\"shards\": 1, \"cell\": \"first\", \"fields\": {\"rev\": \"long\"}}";
+      "{\"shards\": 1, \"cell\": \"first\", \"fields\": {\"rev\": \"long\", \"pad\": \"text\"}}";
 
   /** A forwarding node draws a node for each write, so it takes several to reach a given one. */
   private static final int ROWS_EACH = 6;
 
-  /** Less than the most that one write could take, so each is built by a worker to be weighed. */
-  private static final long QUOTA_LEFT = 19L * Backlog.ROW_BYTES;
+  /**
+   * In the id of a row that has {@link #CODES} for its padding, in a line that the next replaces.
+   */
+  private static final String HEAVY = "-heavy";
+
+  /** Each is charged over 60 bytes in a tail. */
+  private static final String CODES = "1 ".repeat(Backlog.ROW_BYTES / 2);
+
+  /** Less than the charge of those, so a worker builds each write to weigh what stays of it. */
+  private static final long QUOTA_LEFT = 30L * Backlog.ROW_BYTES;
 
   private static final String DRAFT = "/drafts/idle";
 
@@ -46,7 +54,7 @@ record Revised(String collection, String id) {
             setQuota(through, name, bytes + QUOTA_LEFT);
           });
       try {
-        return trial.caught(suffix);
+        return trial.caught(HEAVY + suffix);
       } finally {
         COLLECTIONS.forEach(name -> setQuota(through, name, null));
       }
@@ -113,6 +121,10 @@ record Revised(String collection, String id) {
   }
 
   String body(int rev) {
+    if (id.contains(HEAVY)) {
+      return "{\"id\": \"%s\", \"pad\": \"%s\"}\n{\"id\": \"%s\", \"rev\": %d}"
+          .formatted(id, CODES, id, rev);
+    }
     return "{\"id\": \"%s\",%s\"rev\": %d}".formatted(id, " ".repeat(Backlog.ROW_BYTES), rev);
   }
 
