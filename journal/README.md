@@ -43,6 +43,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Keeping copies in different zones](zones.md) †: what a zone cut showed.
 - [Copies for a collection that turns hot](hot-collections.md) †: how fast they come and go. See [Copies for heat cost freshness](heat-and-freshness.md).
 - [Copies for heat cost freshness](heat-and-freshness.md): why a hot collection gets fewer copies, and seldom split ones.
+- [Balancing the room that is left](balancing-the-room.md): room for each copy's writes, and swaps between full nodes.
+- [Heat is demand](heat-is-demand.md): searches that wait or are refused, over the cores that a node really gets.
+- [A reserve for heat](a-reserve-for-heat.md): room gathered on a few nodes, against copies of many parts.
 - [Placement and compaction in one sitting](reading-placement.md): how they were parted, and the rules that went.
 
 ## Coordinators and cells
@@ -81,6 +84,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A restore is a copy unless told to replace](a-restore-is-a-copy.md): one identity for a service, and who inherits it.
 - [What a drop keeps](what-a-drop-keeps.md): why the restore, and not the drop, guards a move between cells.
 - [One upgrader](one-upgrader.md): old logs, drafts and receipts leave live code.
+- [Catching up from the archive](catching-up-from-the-archive.md): coordinators whose disks are behind their archive.
 
 ## Writes
 
@@ -114,7 +118,14 @@ Each entry records one design decision: the problem, the options with their numb
 - [A condition is saved as it was written](conditions-as-written.md): days as ranges, and when a delete by filter may run under another type.
 - [One job replays many deletes by filter](replaying-deletes.md): a publish whose cost grew with their square, and where old revisions go.
 - [A small write is an entry in a tail](the-tail.md): a version as a base and a length, and charging without credit.
-- [When a copy indexes its tail](tail-on-a-copy.md): at once, in spare time, or when a search asks.
+- [When a copy indexes its tail](tail-on-a-copy.md) †: at once, in spare time, or when a search asks. See [Copies on the write buffer](copies-on-the-buffer.md).
+- [Copies on the write buffer](copies-on-the-buffer.md): threads, charges, replay and pins around the buffer.
+- [A small write is charged what its line says](exact-charges.md): no guess, and no measurement.
+- [What flushes cost with exact charges](flushes-with-exact-charges.md): store writes, and an overload.
+- [Promoting a length without a record](promotion-by-position.md): floors, ceilings and one position for each node.
+- [Lines in pages](lines-in-pages.md): append-only pages, in files that snapshots name.
+- [One form of write in the log](one-form-of-write.md): drafts' writes go to workers, and no segment stays in the log.
+- [An upgrade that pauses small writes](paused-small-writes.md): how 0.6.0 rolls to 0.7.0 with one write path.
 - [Turning without room](turning-without-room.md): the one cure that we built for four blocked collections, and why it lost.
 - [Tails on full nodes](tails-on-full-nodes.md): why `prices` collapsed, and merging a tail into its segments.
 - [Tails after a burst](tails-after-a-burst.md): why a failover got writes refused for seconds, and which tails are flushed.
@@ -161,7 +172,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [The keys of a shop's page](keys-of-a-shops-page.md): a scope as dead rows, promoted rows as a level, and groups as pairs.
 - [Broad filters and facets without a visit to each row](broad-filters-and-facets.md): masks, walks in order, and ordinals that segments share.
 - [Sketches from 128 dimensions, and vectors in 8 bits](smaller-vectors.md): what each saves, and how recall is kept in tight clusters.
-- [The write buffer](the-write-buffer.md): a tail that is searched in place, why it is still too slow to use, and what is left.
+- [The write buffer](the-write-buffer.md): a tail that is searched in place at any length, its charge, and what each change gained.
+- [The size of a summary](summary-size.md): what it lists, and how that was made smaller.
 - [A query matches by tiers](tiers.md): no other row changes whether a row matches.
 
 ## The query node
@@ -182,7 +194,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Collectors, pauses and who goes first](collectors.md): G1 on nodes, ZGC, the cause of full collections, and control threads.
 - [A new cluster's slow seconds](cold-start.md): what the JVM compiles again.
 - [Searching copies in memory](copies-in-memory.md): why no search reads a file, and what a load costs.
-- [Loans to pinned pages](loans-to-pages.md): keeping what a page loads, which was built, measured and removed until chaos has passed with it.
+- [Loans to pinned pages](loans-to-pages.md) †: keeping what a page loads, which was built and removed. See the next entry.
+- [A pinned version stays open until its room is wanted](pins-in-memory.md): the open slice as an optional claim.
 
 ## Networks, clients and tools
 
