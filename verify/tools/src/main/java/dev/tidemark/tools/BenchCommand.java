@@ -91,6 +91,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     Benchmark benchmark = options.benchmark(output);
     output.note("seed " + benchmark.plan().seed());
+    benchmark.plan().requireRecordFits(Runtime.getRuntime().maxMemory());
     if (output.spec.commandLine().getParseResult().hasMatchedOption("--url")) {
       return run(benchmark, Testbed.running(connection.urls, this::builder, pids(), dir));
     }
@@ -113,7 +114,8 @@ final class BenchCommand implements Callable<Integer> {
 
   private int runShare(MachineShare share) throws IOException {
     Path home = Objects.requireNonNullElse(dir, Path.of("data"));
-    var run = new MachineRun(share, home, options.workload(), result.output::note);
+    var run =
+        new MachineRun(share, home, options.workloadOn(share.topology()), result.output::note);
     Optional<Report> merged = run.execute(options.seed, loadOnly);
     return merged.isPresent() ? result.print(merged.get()) : 0;
   }

@@ -5,10 +5,13 @@ import dev.tidemark.bench.Benchmark;
 import dev.tidemark.bench.run.Plan;
 import dev.tidemark.bench.run.RecordFile;
 import dev.tidemark.bench.workload.Part;
+import dev.tidemark.bench.workload.Sizing;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.bench.workload.Workloads;
+import dev.tidemark.cli.ByteSize;
 import dev.tidemark.cli.Output;
 import dev.tidemark.local.Role;
+import dev.tidemark.local.Topology;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -25,6 +28,8 @@ import picocli.CommandLine.Parameters;
 
 /** What every {@code bench} command needs to arrive at the same workload. */
 final class BenchOptions {
+  private static final long LEAST_NODE_BYTES = 1 << 20;
+
   @Parameters(
       arity = "0..1",
       paramLabel = "WORKLOAD",
@@ -67,6 +72,13 @@ final class BenchOptions {
 
   @Option(names = "--nodes", paramLabel = "N", description = "How many query nodes share them.")
   @Nullable Integer nodes;
+
+  @Option(
+      names = "--node-memory",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Each node's budget, such as 1g. The rows grow or shrink to keep the fill.")
+  @Nullable Long nodeMemory;
 
   @Option(names = "--uniform", description = "Make all collections equally busy.")
   boolean uniform;
@@ -140,11 +152,43 @@ final class BenchOptions {
 
   Benchmark benchmark(Output output) {
     Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);
+    long chosen = seed();
     return new Benchmark(
-        new Plan(workload(), seed(), Part.parse(part)), record, start, output::note);
+        new Plan(workload(chosen), chosen, Part.parse(part)), record, start, output::note);
   }
 
-  Workload workload() {
+  /** Every machine must arrive at the same rows before they have met to agree on a seed. */
+  Workload workloadOn(Topology topology) {
+    if (nodeMemory == null) {
+      return workloadWith(Map.of());
+    }
+    if (nodeMemory != topology.memoryBytes()) {
+      throw new IllegalArgumentException(
+          "--node-memory is %d bytes, but the topology's memory_bytes is %d"
+              .formatted(nodeMemory, topology.memoryBytes()));
+    }
+    if (seed == null) {
+      throw new IllegalArgumentException("with --node-memory, every machine needs the same --seed");
+    }
+    return workload(seed);
+  }
+
+  private Workload workload(long chosenSeed) {
+    Workload plain = workloadWith(Map.of());
+    if (nodeMemory == null) {
+      return plain;
+    }
+    if (nodeMemory < LEAST_NODE_BYTES) {
+      throw new IllegalArgumentException("--node-memory must be at least 1m");
+    }
+    double times = new Sizing().rowsTimes(plain, chosenSeed, nodeMemory);
+    return workloadWith(
+        Map.of(
+            "cluster.budget_bytes", nodeMemory.toString(),
+            "data.rows_times", Double.toString(times)));
+  }
+
+  private Workload workloadWith(Map<String, String> sizes) {
     var named = new LinkedHashMap<String, @Nullable Object>();
     named.put("seconds", seconds);
     named.put("warmup_seconds", warmup);
@@ -174,6 +218,7 @@ final class BenchOptions {
           }
         });
     all.putAll(settings);
+    all.putAll(sizes);
     return Workloads.of(name, scale, all);
   }
 

@@ -155,8 +155,9 @@ public final class MachineRun {
 
   private Generator load(long seed, Part part) {
     Consumer<String> own = line -> progress.accept("part " + part + ": " + line);
-    var benchmark =
-        new Benchmark(new Plan(workload, seed, part), recordOf(part.index()), null, own);
+    var plan = new Plan(workload, seed, part);
+    plan.requireRecordFits(Runtime.getRuntime().maxMemory() / machine.generators());
+    var benchmark = new Benchmark(plan, recordOf(part.index()), null, own);
     var testbed =
         Testbed.running(topology.urls(URLS_A_MACHINE), TidemarkClient::builder, List.of(), null);
     return new Generator(benchmark, testbed, benchmark.load(testbed));

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -71,12 +72,17 @@ public record Dataset(
 
   /** Every collection of a workload, in order. */
   public static List<Dataset> allOf(Workload workload, long seed) {
+    return allOf(workload, seed, Objects.requireNonNullElse(workload.data().rowsTimes(), 1.0));
+  }
+
+  /** The same with another {@link Workload.Data#rowsTimes}. */
+  static List<Dataset> allOf(Workload workload, long seed, double rowsTimes) {
     return IntStream.range(0, workload.data().collections())
-        .mapToObj(number -> of(workload, seed, number))
+        .mapToObj(number -> of(workload, seed, number, rowsTimes))
         .toList();
   }
 
-  private static Dataset of(Workload workload, long runSeed, int number) {
+  private static Dataset of(Workload workload, long runSeed, int number, double rowsTimes) {
     Workload.Data data = workload.data();
     long seed = Hash.of(runSeed, number);
     var random = new SplittableRandom(seed);
@@ -85,13 +91,19 @@ public record Dataset(
     int times =
         data.largeEvery() > 0 && number % data.largeEvery() == data.largeEvery() / 2 ? 10 : 1;
     boolean vectors = data.vectorsEvery() > 0 && (number + 1) % data.vectorsEvery() == 0;
+    long rows = Math.max(1, Math.round(rowsTimes * shards * times * rowsPerShard));
+    if (rows > Product.IDS) {
+      throw new IllegalArgumentException(
+          "a collection would have %d rows, and there are only %d ids: use more collections"
+              .formatted(rows, Product.IDS));
+    }
     return new Dataset(
         "bench-" + workload.name() + "-" + number,
         number,
         random.nextLong(),
         shards,
         data.copies(),
-        Math.multiplyExact(shards, times * rowsPerShard),
+        (int) rows,
         vectors ? data.dimensions() : 0,
         data.paddingBytes(),
         data.descriptionWords(),

@@ -17,6 +17,10 @@ public record Product(int row, int rev, long key) {
 
   private static final short[] BRAND_OF_BITS = new Zipf(BRANDS, 1, 4).table(12);
   private static final int ID_DIGITS = 8;
+
+  /** How many ids there are. */
+  static final int IDS = (int) Math.pow(10, ID_DIGITS);
+
   private static final int WORDS_PER_HASH = 3;
   private static final int MOST_WORDS = 9;
   private static final int WORD_BITS = 18;

@@ -32,6 +32,8 @@ public final class Sizing {
   /** A compacted row keeps its seal's number, which the sample's rows lack. */
   private static final int SEAL_BYTES = 1;
 
+  private static final int FITTING_ROUNDS = 6;
+
   private record Sampled(int dimensions, int rows) {}
 
   private record Sample(double bytesPerRow, long overhead) {}
@@ -60,6 +62,22 @@ public final class Sizing {
       budget = budget(cluster, datasets, each -> bytes(each, each.shards(), largest));
     }
     return budget;
+  }
+
+  /**
+   * The {@link Workload.Data#rowsTimes} at which a seed's collections take the workload's fill of
+   * nodes with this budget. A row's charge depends on its segment's size, so it takes a few rounds.
+   */
+  public double rowsTimes(Workload workload, long seed, long budgetBytes) {
+    long largest = Math.max(1, budgetBytes / SEGMENTS_A_BUDGET);
+    double times = 1;
+    for (int round = 0; round < FITTING_ROUNDS; round++) {
+      List<Dataset> datasets = Dataset.allOf(workload, seed, times);
+      long filled =
+          budget(workload.cluster(), datasets, each -> bytes(each, each.shards(), largest));
+      times *= (double) budgetBytes / filled;
+    }
+    return times;
   }
 
   private static long budget(

@@ -100,6 +100,7 @@ public record Workload(
    * @param descriptionWords the most words of a further text, which no search asks for
    * @param largeEvery one collection in this many has ten times the rows, or none for 0
    * @param importBatch loads rows in id order, this many to a batch. With 0, shard by shard.
+   * @param rowsTimes multiplies the rows that each collection has drawn, or is null for 1
    */
   public record Data(
       int collections,
@@ -113,8 +114,10 @@ public record Workload(
       int paddingBytes,
       int descriptionWords,
       int largeEvery,
-      int importBatch) {
+      int importBatch,
+      @Nullable Double rowsTimes) {
     public Data {
+      require(rowsTimes == null || rowsTimes > 0, "data.rows_times must be above 0");
       require(collections > 0, "data.collections must be positive");
       require(0 < minShards && minShards <= maxShards, "data.min_shards must be 1 to max_shards");
       require(
