@@ -41,6 +41,20 @@ In 0.6.0 a small write waited for two commits. Its own came first. The planner t
 | the same with two writes and four faults (CI checks three) | 4,891,216 | |
 | `tail.pml`, now only of what a copy keeps and discards | 197,415 | 8 |
 
+## What it gains by itself
+
+One client wrote a row and at once searched for it with `min_change`, for 22 s, on `tidemark up` with 200,000 rows in four shards. The second half counts. The commit that removed the record (a3c8eb8a) ran three times in turn with its parent on an idle machine of 32 cores. Both still built each length, and reported each collection.
+
+| ms, in each run | with the record | without |
+| --- | --- | --- |
+| saved, median | 3.14, 3.15, 2.65 | 3.15, 3.51, 2.75 |
+| found, median | 6.32, 5.80, 4.91 | 5.15, 5.75, 4.63 |
+| the difference of those | 3.18, 2.65, 2.26 | 2.00, 2.24, 1.88 |
+| found, p99 | 18.9, 16.5, 14.0 | 16.5, 17.3, 14.5 |
+| seconds that the machine waited for its host's CPUs | 1.8, 1.3, 0.8 | 0.2, 0.4, 0.5 |
+
+So a write is found about 0.6 ms sooner after its save. The whole time's ranges overlap, p99 is the same, and the host was kinder to the new code. A commit is cheap on one machine, and the gain should grow with the distance between members, which was not measured. Nor was this change timed alone under load, or the report of one position at all. With everything else of this release, the planner's thread still takes about 45 µs a write at 15,000 a second.
+
 ## What it costs
 
 - After a failover, a search without a version waits until the copies hold all that the old leader had saved. If they cannot, and the failover came within the second before a ceiling, such searches are refused until they can or the tail is flushed. Searches with `min_version` go on at the old version.
