@@ -170,9 +170,12 @@ class CollectionRestoreTest {
     assertThat(ok(http, "GET", SHOP, "").get("quota_bytes").asInt()).isEqualTo(50_000_000);
   }
 
+  /** A bad page file would stop the restore before it has begun, as a bad manifest does. */
   private static void damage(Path backup) throws IOException {
     try (Stream<Path> files = Files.walk(backup.resolve("objects"))) {
-      Files.writeString(files.filter(Files::isRegularFile).findFirst().orElseThrow(), "damaged");
+      Stream<Path> ofSegments =
+          files.filter(Files::isRegularFile).filter(it -> !it.toString().contains("-pages"));
+      Files.writeString(ofSegments.findFirst().orElseThrow(), "damaged");
     }
   }
 }
