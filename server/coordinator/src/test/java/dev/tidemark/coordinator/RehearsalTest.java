@@ -3,7 +3,6 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.collection.Placement;
@@ -18,18 +17,19 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RehearsalTest {
-  @Test
-  void itSavesSealsAndLeavesTheCatalogAlone() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.SECOND, FeatureLevels.THIRD})
+  void itSavesSealsAndChangesOnlyTheLevelOfItsCatalog(int level) {
     var rows = new StoredObject(new FileName(1, 0, "a").toString(), 0, 9, 0, new byte[9]);
     var seal = new Change.Seal(List.of(new Content(ShardSet.of(0), 1, 0, rows, List.of())));
     var node = new NodeInfo("n1", "n1:1", "http://n1:2", "m1", "z", 1 << 30, 1);
     var catalog = new Catalog();
     List.of(
-            new CatalogRecord.LevelRaised(FeatureLevels.SUPPORTED.highest()),
-            new CatalogRecord.LevelRaised(FeatureLevels.SUPPORTED.highest()),
+            new CatalogRecord.LevelRaised(level),
             new CatalogRecord.NodeSet(new Registration(node, false, 0)),
             new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())),
             new CatalogRecord.Placed("shop", Placement.NONE.assign("n1", ShardSet.of(0))),
@@ -37,10 +37,11 @@ class RehearsalTest {
             new CatalogRecord.NextChosen("shop", List.of(1L)),
             new CatalogRecord.Promoted("shop"))
         .forEach(catalog::replay);
-    CatalogImage before = catalog.image();
+    var raised = new Catalog(catalog.image());
+    raised.replay(new CatalogRecord.LevelRaised(FeatureLevels.THIRD));
 
     assertThat(new Rehearsal(catalog, PlannerSettings.DEFAULTS).run(() -> false))
         .isEqualTo(Rehearsal.WRITES_EACH);
-    assertThat(catalog.image()).isEqualTo(before);
+    assertThat(catalog.image()).isEqualTo(raised.image());
   }
 }

@@ -68,14 +68,10 @@ class SchemaTest {
             if (name.startsWith("choice")) {
               softly.assertThat(now).as(name).contains(parts.split(SEPARATOR));
             } else if (!parts.isEmpty()) {
-              softly.assertThat(now).as(name).startsWith(beforeUnexchanged(parts.split(SEPARATOR)));
+              softly.assertThat(now).as(name).startsWith(parts.split(SEPARATOR));
             }
           }
         });
-  }
-
-  private static String[] beforeUnexchanged(String[] parts) {
-    return Stream.of(parts).takeWhile(OF_TAILS.asPredicate().negate()).toArray(String[]::new);
   }
 
   private void describeWhatIsEncodedBy(JavaClass type) throws IllegalAccessException {

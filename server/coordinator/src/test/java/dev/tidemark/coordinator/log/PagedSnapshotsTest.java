@@ -36,7 +36,13 @@ class PagedSnapshotsTest {
 
     void to(Path file) throws IOException {
       switch (this) {
-        case FLIPPED -> Damage.flip(file, Files.size(file) / 2, 3);
+        case FLIPPED -> {
+          // Snapshots share files, so one may come twice, and a second flip would mend it.
+          PageFile sound = LocalPages.named(file.getFileName().toString()).orElseThrow();
+          if (sound.matches(Files.readAllBytes(file))) {
+            Damage.flip(file, Files.size(file) / 2, 3);
+          }
+        }
         case SHORT -> Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 1_000));
         case MISSING -> Files.delete(file);
       }
@@ -236,15 +242,17 @@ class PagedSnapshotsTest {
       group.stop(away);
       group.writeUntilTrimmed(leader);
       group.write(20, Ledger.LINES);
+      long end = group.get(leader).log.raftLog().getNextIndex();
       TestGroup.until(
-          "page files",
+          "a snapshot of all lines, whose files a later one keeps",
           () -> {
             group.write(1, PADDING);
-            return !group.files(leader, "pages-").isEmpty();
+            return group.get(leader).log.snapshotIndex() >= end;
           });
       group.useSnapshot(leader, snapshot -> Harm.FLIPPED.to(largestOf(pagesOf(snapshot))));
 
       assertNoLineLost(group.startAll());
+      assertThat(group.get(away).log.snapshotsInstalled()).isPositive();
       assertThat(group.get(leader).log.warning().orElseThrow()).contains("could not be read");
       assertThat(group.get(away).log.warning()).isEmpty();
       assertShutsOutTheLastRelease(group, away);
