@@ -1092,7 +1092,7 @@ Reading found three faults, which are fixed: [CELL-29](bugs/CELL-29.md), [STORE-
 
 ## With one form of write in the log
 
-Nobody but their author has checked these.
+The verdicts are [below](#the-second-reading-of-070s-changes).
 
 | change | why |
 | --- | --- |
@@ -1103,7 +1103,7 @@ Nobody but their author has checked these.
 
 ## With copies on the buffer, and pins in memory
 
-Nobody but their author has checked these.
+The verdicts are [below](#the-second-reading-of-070s-changes).
 
 | change | why |
 | --- | --- |
@@ -1115,7 +1115,7 @@ Nobody but their author has checked these.
 
 ## With exact charges
 
-Nobody but their author has checked these. Each had relied on a write being [charged twenty times its lines](exact-charges.md).
+The verdicts are [below](#the-second-reading-of-070s-changes). Each had relied on a write being [charged twenty times its lines](exact-charges.md).
 
 | change | why |
 | --- | --- |
@@ -1123,3 +1123,28 @@ Nobody but their author has checked these. Each had relied on a write being [cha
 | `SmallTailsTest` leaves each collection 16 KiB more. **This is weaker:** with the old room, writes get `backlog`. | That is what an empty buffer takes. |
 | `TailMergeTest` sends a burst of 6,000 writes in place of 3,000, and runs its faults on nodes that are 5% fuller. | No write was refused any more, and no flush merged. |
 | `TailRoomTest` leaves 15,000 more bytes beside pinned lines. | The buffer again. The same three writes fit, and the fourth does not. |
+
+## The second reading of 0.7.0's changes
+
+A model that wrote none of the changes read their diffs: those of the last three sections but the chaos judge's, and the others below. These verdicts come from reading. It took no rule out to see a test fail.
+
+| change | verdict |
+| --- | --- |
+| `SchemaTest` skips the tail's own messages, and all that followed one in a record. | The first follows from [the pause of small writes](paused-small-writes.md). The second **was weaker**: it left `TailReport.position`, and any later field of that record or of `Command`, unguarded. It is restored. |
+| `RehearsalTest` began at the highest level. | **It was weaker:** nothing rehearsed below level 3 any more. It now runs at both, and requires that only the level changes. |
+| `SmallTailsTest` leaves 16 KiB more for each collection. | **Weaker, and it stays so,** since the product needs that room. A hundred small collections on a full node get `backlog` where 0.6.0 took their writes. |
+| `ReclamationTest` and `StalledReaderTest` | **Weaker by design** while a pin stays in memory, when they allow its one version and no more. The old checks follow later. |
+| `TailOutageTest` has a heap of 256 MiB, and a bound of 16 MiB. | Stricter about where the refusal comes, and it writes fewer rows. It no longer shows that a draft's copy counts, which `HeapSharesTest` does. |
+| `HeapSharesTest` | As strict. Its limits follow the larger room, and one range is narrower. |
+| `TailBesideDraftsTest`, and the deleted tests of spills and of the log's room | They follow a promise that was withdrawn. The publish is compared whole, so the refused row would show. |
+| `UpgradeTest`, and the levels of the simulator's restores | As strict. The sample without tails also checks the refusal. |
+| `History`, `LengthCheck`, `SimCoordinator` and `Script.served` | An answer may name any version that the log has released, which is the new rule. An early length is checked when its offer arrives, and floors and ceilings have new checks. Both old mutants remain, beside three more. |
+| `tail.pml` lost versions' numbers and one mutant. | `position.pml` has `WITHOUT_COMMITTED_NUMBERS` in its place. That model itself was not reviewed. |
+| The knob `park_pins`, the mutants in `TailBuffer`, and the patch that only carries a revision | As strict. `BufferedTailTest` reads pins both ways. |
+| `Revised.byWorkers` | As strict. A trial counts only once its writes lie in a paused worker's socket, so it cannot pass without one. |
+| `TailMergeTest` and `TailRoomTest` | More load, or the buffer's room, with the same assertions. |
+| The deleted tests of estimates | `FlushRoomTest` has cases for patches, analyzers and fields. Only their names were compared. |
+| `ZonesTest` waits up to 1 s for a move. `MoveRulesTest`, and the simulator's `CollectionRestoreTest` | The first changes only its set-up. The others are stricter. |
+| `FlushInputsTest` and `StatusWaitsTest` | Only the records of their set-up differ. |
+
+That reader changed [the set-up of `PagedSnapshotsTest`](flaky-under-load.md#a-leader-never-read-its-bad-page-file), and added an assertion. Nobody else has checked that.

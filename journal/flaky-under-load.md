@@ -39,3 +39,15 @@ Its nodes now have that compiler, as real ones do. The rows, searches, heaps and
 ## A new test of long rows needed room and speed
 
 `LongRowsTest` failed twice, in two ways. On the shared cluster, whose nodes have 64 MiB, a patch of its row of 10 MB got `no_room`. On an empty one, its search gave up after 5 s. By hand, on the same busy machine, all eleven patches were served after 8 s, so nothing hung. The test now has roomy nodes of its own, and waits until the last patch is in service before it searches. Its checks are the same.
+
+## A leader never read its bad page file
+
+`PagedSnapshotsTest.aLeaderSendsNoBadPageFile` failed in one of nine runs: nothing was lost, but the leader had no warning. Its log shows no failed read, so the damage had gone before the transfer. The set-up allowed that in two ways, and the log does not say which it was. It waited for any page file, so a snapshot that was already drafted could replace a small one. And `useSnapshot` harms a snapshot's successor too, which shares its files, so a second flip mended the first. The test now waits for a snapshot of all its lines, and flips only a sound file.
+
+## Where the test of a store's outage spends its time
+
+A case of `TailOutageTest.aBackupHasThemAndPastTheBoundWritersWaitForTheStore` takes 70 s in CI, and we suspected that each search indexed the write buffer again. It does not. In one case the worker took 78 s of CPU time and the node 29 s, of which its three threads for large searches took 6 s. Just before copies had the buffer, the same test took 92 to 98 s a case on a busy machine.
+
+Its 16 MiB are hexadecimal codes, which are cut at every digit and joined again, and the tests' servers lack the optimising compiler. While the store fails, each of thirteen flushes builds its segment before it fails to upload it, for up to 12 s of CPU time. Once the store is back, flushes and compactions follow. In CI, 34 s passed from then to the cluster's end.
+
+With nine tests at once on twelve shared cores, that flush missed its three minutes. At that load, leaders also lost their majority for over a second. So the other case timed out before its first large row, and one restore of `PagedTailsTest` ended with "the restore may not have committed". No limit was changed.
