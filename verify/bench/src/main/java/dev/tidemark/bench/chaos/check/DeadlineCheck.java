@@ -7,9 +7,11 @@ import dev.tidemark.bench.chaos.history.Event.Calm;
 import dev.tidemark.bench.chaos.history.Event.Nodes;
 import dev.tidemark.bench.chaos.history.Event.Repair;
 import dev.tidemark.bench.chaos.history.Event.Restored;
+import dev.tidemark.bench.chaos.history.Event.Search;
 import dev.tidemark.bench.chaos.history.Event.Status;
 import dev.tidemark.bench.chaos.history.Exchange;
 import dev.tidemark.bench.chaos.history.History;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +35,8 @@ final class DeadlineCheck {
               sample -> sample.areClean() && isWithin(sample.exchange(), calm.healedUs(), limit))) {
         findings.breach(
             Rule.DEADLINE, calm.healedUs(), "some node stayed down or kept superseded data");
+      } else {
+        checkNodesFree(history, calm);
       }
     }
     for (Restored restored : history.all(Restored.class)) {
@@ -47,6 +51,38 @@ final class DeadlineCheck {
           "s at most to get over a lost object", (repair.untilUs() - repair.fromUs()) / 1e6);
       if (!repair.repaired() || repair.untilUs() - repair.fromUs() > ARRIVE_US) {
         findings.breach(Rule.DEADLINE, repair.fromUs(), "not repaired in time: " + repair.what());
+      }
+    }
+  }
+
+  /**
+   * A collection is settled although nodes keep its pinned versions open, so its status does not
+   * show that those have gone. They get the same minute, from the last arrival or pinned page.
+   */
+  private void checkNodesFree(History history, Calm calm) {
+    long quietUs = calm.healedUs();
+    var latest = new HashMap<String, Status>();
+    for (Status status : history.all(Status.class)) {
+      if (isWithin(status.exchange(), calm.healedUs(), calm.untilUs())) {
+        Status before = latest.put(status.collection(), status);
+        if (before == null || !before.hasArrived() || before.version() != status.version()) {
+          quietUs = Math.max(quietUs, doneUs(status));
+        }
+      }
+    }
+    for (Search page : history.all(Search.class)) {
+      if (page.ask().pinnedAt() != 0 && page.exchange().doneUs() <= calm.untilUs()) {
+        quietUs = Math.max(quietUs, page.exchange().doneUs());
+      }
+    }
+    for (Nodes sample : history.all(Nodes.class)) {
+      if (isWithin(sample.exchange(), quietUs, calm.untilUs())) {
+        if (sample.areClean()) {
+          return;
+        } else if (sample.areUp() && sample.exchange().sentUs() > quietUs + FREE_US) {
+          findings.breach(Rule.DEADLINE, quietUs, "not freed within 60 s: " + sample.nodes());
+          return;
+        }
       }
     }
   }

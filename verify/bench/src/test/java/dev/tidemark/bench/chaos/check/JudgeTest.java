@@ -19,6 +19,8 @@ import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.Event.Caller;
 import dev.tidemark.bench.chaos.history.Event.Calm;
 import dev.tidemark.bench.chaos.history.Event.Exited;
+import dev.tidemark.bench.chaos.history.Event.Node;
+import dev.tidemark.bench.chaos.history.Event.Nodes;
 import dev.tidemark.bench.chaos.history.Event.Outage;
 import dev.tidemark.bench.chaos.history.Event.Repair;
 import dev.tidemark.bench.chaos.history.Event.Save;
@@ -318,6 +320,25 @@ class JudgeTest {
 
     story.events.add(Story.status(95, 6, 20, Set.of("b")));
     assertThat(story.broken()).contains(Rule.HONEST_STATUS);
+  }
+
+  @Test
+  void keepingASliceLateDoesNotRestartTheMinute() {
+    var story = new Story();
+    story.log.removeIf(event -> event.timeMs() == 30_000);
+    story.log(150, Kind.KEEP, "a");
+    story.log(200, Kind.FREED, "a");
+    story.settleAt(201);
+    story.events.addFirst(
+        new Status(
+            SHOP, ok(110), 6, 20, 20, false, List.of("pin"), Set.of(), true, "standard", null));
+    story.events.add(1, Story.status(151, 6, 20, Set.of("b")));
+    story.events.addFirst(new Nodes(ok(199), List.of(new Node("n1", true, 100, 80, 40))));
+    assertThat(story.broken()).containsExactly(Rule.DEADLINE);
+
+    var pinned = new Ask(null, 0, ALL.maxPrice(), List.of(), false, true, 10, null, 5);
+    story.events.add(new Search(SHOP, Caller.PLAIN, pinned, 0, 0, ok(160), first()));
+    assertThat(story.broken()).as("while it was being read").isEmpty();
   }
 
   @Test
