@@ -353,7 +353,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private void stopBesideOldTails() {
-    oldTails.conflict().filter(_ -> !failed).ifPresent(why -> fail(new IOException(why)));
+    if (!failed && !stopping) { // Or the log may be closed.
+      oldTails.conflict().ifPresent(why -> fail(new IOException(why)));
+    }
   }
 
   private boolean hasStore() {
