@@ -1113,6 +1113,10 @@ The verdicts are [below](#the-second-reading-of-070s-changes).
 | The knob `busy` sends appends to another thread. The two mutants of a wrong length are in `TailBuffer`. `LocalTailTest` expects appends where it expected opens. | [No length is built](copies-on-the-buffer.md). |
 | A simulated patch that only carries a revision leaves its row's value alone. | The reference model and the real engine do. |
 
+**The judge was looser than promise 5.** To accept a kept slice beside `settled` is right, since the manual says so and a pin that is being read is a use. But the minute for freeing was checked by `settled`, which no longer covers those objects. They got a second minute from when the node kept them, so they could stay for two after the newest version had arrived. `DeadlineCheck` now also wants every node free of superseded bytes a minute after the last arrival or pinned page. Nobody has checked that in turn.
+
+Two gaps remain. Any pinned page of an older version excuses all of its collection's kept objects on every node, so a leak shows only once the clients have stopped paging. And the judge takes the node's word that there was a lease.
+
 ## With exact charges
 
 The verdicts are [below](#the-second-reading-of-070s-changes). Each had relied on a write being [charged twenty times its lines](exact-charges.md).
