@@ -55,6 +55,7 @@ import picocli.CommandLine.Parameters;
       FeedBenchCommand.class,
       PatchBenchCommand.class,
       PlannerBenchCommand.class,
+      CoordinatorBenchCommand.class,
       TypingBenchCommand.class,
       TenantsBenchCommand.class,
       ProtocolBenchCommand.class,

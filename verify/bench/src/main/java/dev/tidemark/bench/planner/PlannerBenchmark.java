@@ -167,8 +167,7 @@ public final class PlannerBenchmark {
   /** Segments as compaction leaves them, whose charges come to {@code bytes} with the summary's. */
   private CompletableFuture<Call.Saved> fill(String name, long bytes) {
     CollectionSpec spec = specOf(name);
-    var groups = new ArrayList<ShardSet>();
-    halve(0, spec.shards(), bytes / spec.shards(), groups);
+    List<ShardSet> groups = spans(spec.shards(), bytes / spec.shards());
     double overheads = 1 + 1.0 / StoredObject.BYTES_PER_MARK + 1.0 / ModelData.ROW_BYTES;
     long length = (long) ((bytes - (2L * groups.size() + 1) * StoredObject.HEAP_BYTES) / overheads);
     int rows = (int) Math.max(1, length / spec.shards() / ModelData.ROW_BYTES);
@@ -183,6 +182,13 @@ public final class PlannerBenchmark {
             _ -> fill(name, bytes),
             CompletableFuture.delayedExecutor(
                 Timing.TICK_MS, TimeUnit.MILLISECONDS, cluster.thread));
+  }
+
+  /** The runs of shards that share a segment once they are compacted. */
+  public static List<ShardSet> spans(int shards, long shardBytes) {
+    var groups = new ArrayList<ShardSet>();
+    halve(0, shards, shardBytes, groups);
+    return groups;
   }
 
   private static void halve(int from, int to, long shardBytes, List<ShardSet> groups) {

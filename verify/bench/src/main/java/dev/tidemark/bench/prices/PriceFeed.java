@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * Draws one collection's writes. Each line picks any row, whatever other writes of it are under
  * way, so writers of a busy collection race.
  */
-final class PriceFeed {
+public final class PriceFeed {
   /** Twenty equally likely lengths of a write, whose mean is 2.5. */
   private static final int[] LENGTHS = {1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5};
 
@@ -30,10 +30,15 @@ final class PriceFeed {
   private final Queue<Integer> deleted = new ArrayDeque<>();
   private int rev;
 
-  PriceFeed(Dataset dataset, Workload workload) {
+  public PriceFeed(Dataset dataset, Workload workload) {
     this.dataset = dataset;
     this.deleteShare = workload.seals().deleteShare();
     this.patchShare = Objects.requireNonNull(workload.prices()).patchShare();
+  }
+
+  /** The JSON Lines of the next write. */
+  public String drawBody(RandomGenerator random) {
+    return RowEdit.body(draw(random), dataset);
   }
 
   /** The lines of the next write, each of another row. */
