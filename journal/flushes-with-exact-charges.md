@@ -27,3 +27,15 @@ The rest of the store writes are those of the archive and the lease, and the flu
 **Not cured: collections that are too large to merge.** Their flushes only turn tails into waste. Writers wait at 94% only while tails take more than a step, so once waste has the tails' room they go on to 96% and get `no_room`. Any waste is then worth a rewrite, and the workers rewrite whole segments for a trace. In the simulator, three such collections went from 42 uploads for 1,000 writes to 87, and from 768 writes a second to 705. They took writes again within seconds. Four real nodes at 90%, on a slow store and six cores that others were using too, saved 17% of a peak of 339 a second, and were not normal again within 30 s. Release 0.6.0 then saved 56% of a peak of 194, and did not recover either. Those two runs cannot say which is worse.
 
 The cure that we expect is to count waste with the tails: writers wait at 94% while the two together exceed a step and are being freed. The ledger does not know a node's waste today, since only the compaction adviser keeps it. Without that figure the rule would stall a node that live rows have filled to 95%.
+
+## A node that old tails fill
+
+Lines that 0.6.0 saved are charged the most that they can take. After a full stop with 15,000 such rows, on a node that had been 88% full, the copy did not fit, and its tail was flushed without it. It was loaded as soon as it fitted, at 99.2%. The next flush needed 800 KB beside the tail and had 400, so the collection stayed blocked, took no write, and kept a sleeper from waking. Nothing was lost. A smaller budget can lead to the same state.
+
+| cause | rule now |
+| --- | --- |
+| A shard's only copy could take the whole budget. | With a tail of more than a step it leaves the slot free, and flushes go on without it until it fits. So a copy that would fill the last 2% waits for a worker. |
+| A flush was too long only by what it adds for good, and these free more than they add. | It is also too long if it cannot pass through the free room. |
+| A flush that was saved and discarded in one pass was not halved, and was built again for ever. | The pass tells `FlushSize`. |
+
+`FlushRoomTest` restarts a node with budgets on both sides of that line.

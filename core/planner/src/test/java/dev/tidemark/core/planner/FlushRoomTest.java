@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A small write is charged what its buffer holds, and whatever builds more of it claims that room.
@@ -156,6 +158,34 @@ class FlushRoomTest {
         .isBetween(20 * MB, 60 * MB);
   }
 
+  /** Release 0.6.0's lines are charged as much as they can take, and so fill a node like this. */
+  @ParameterizedTest
+  @ValueSource(ints = {190, 201, 202, 203, 204, 206, 208, 212, 230})
+  void aTailThatFillsARestartedNodeIsFlushedWhateverRoomItLeaves(int budgetMb) {
+    IntStream.range(0, 25)
+        .forEach(_ -> append(new ShardLines(0, new byte[1_000], 100, 0, 0, 0, 4 * MB, false)));
+    serve(budgetMb * MB);
+
+    for (int round = 0; round < 60; round++) {
+      worker.work(500, Job.class);
+      for (ToPeer.Work work : List.copyOf(worker.running)) {
+        if (work.job() instanceof Job.Flush flush) {
+          int entries = flush.entries().size();
+          Content rows = rig.content("shop", ShardSet.of(0), 100 * entries, 3 * MB / 2 * entries);
+          rig.call(rig.submit("shop", flush.changeOf(List.of(rows))));
+          worker.end(work, null);
+        } else if (work.job() instanceof Job.Verify) {
+          worker.end(work, null);
+        }
+      }
+    }
+
+    assertThat(rig.call(new Call.Status("shop"), 5_000).blocked()).isNull();
+    assertThat(rig.state("shop").waiting()).isEmpty();
+    // The last few are too small a share of the rows to be due.
+    assertThat(rig.state("shop").tail().log().count()).isLessThan(7);
+  }
+
   private static ShardLines patches(int count) {
     return new ShardLines(0, new byte[50 * count], count, 0, count, count, 200L * count, true);
   }
@@ -176,13 +206,17 @@ class FlushRoomTest {
 
   /** Fake nodes hold no tails, so the entries are put in service in the log, for a new planner. */
   private void serve() {
+    serve(BUDGET);
+  }
+
+  private void serve(long budget) {
     var served =
         new CatalogRecord.Skipped("shop", List.of(), rig.state("shop").tail().log().last());
     rig.log.apply(new RecordBatch(rig.log.position(), RecordBatch.ANY_TERM, List.of(served)));
     int files = rig.files;
     rig = new Rig(rig.log);
     rig.files = files;
-    rig.addNodes(1, BUDGET);
+    rig.addNodes(1, budget);
     worker = new FakeWorker(rig);
   }
 

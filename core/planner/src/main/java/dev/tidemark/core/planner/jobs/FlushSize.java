@@ -83,6 +83,11 @@ final class FlushSize {
     return first;
   }
 
+  /** The last flush lacks room. It may be saved and discarded between two {@link #review}s. */
+  void foundUnfit() {
+    saved = !offered.isEmpty();
+  }
+
   /** Takes in what has become of the last flush. A worker builds all before it takes fewer. */
   void review() {
     if (offered.isEmpty()) {

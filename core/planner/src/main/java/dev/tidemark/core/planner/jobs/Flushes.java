@@ -130,6 +130,11 @@ public final class Flushes {
     collection.wakeAtNextTick();
   }
 
+  /** The saved flush is too long for its nodes' room, so the next takes half. */
+  public void foundUnfit() {
+    size.foundUnfit();
+  }
+
   /** Those that could start now. */
   List<Job> jobs(List<Job> running, boolean mayMerge) {
     CollectionState state = collection.state();

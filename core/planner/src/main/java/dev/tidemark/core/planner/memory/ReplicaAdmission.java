@@ -167,7 +167,19 @@ public final class ReplicaAdmission {
     }
     giveWay.run();
     Ledger.Line line = lineOf(replica, copy);
-    return claim(replica, copy, line == Ledger.Line.BUDGET ? line : ledger.lineOfOnlyCopy());
+    return claim(replica, copy, line == Ledger.Line.BUDGET ? line : lastLineOf(copy, ledger));
+  }
+
+  /**
+   * A copy with a large tail leaves the slot to its flushes. Until it fits, those go on without it
+   * ({@code FlushRoomTest}).
+   */
+  private Ledger.Line lastLineOf(Copy copy, Ledger ledger) {
+    Ledger.Line line = ledger.lineOfOnlyCopy();
+    boolean shrinks =
+        collection.servedTail().hasServed()
+            && reservations.footprint().tail().of(copy.shards()) > ledger.step();
+    return shrinks && line == Ledger.Line.BUDGET ? Ledger.Line.DELETES : line;
   }
 
   private Claim claimOfOtherCopy(ReplicaState replica, Copy copy) {

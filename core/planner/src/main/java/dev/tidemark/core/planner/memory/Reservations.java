@@ -127,11 +127,19 @@ public final class Reservations {
     return unfit;
   }
 
-  /** Whether a flush of fewer entries could do with the room that every flush may have. */
+  /**
+   * Whether a flush of fewer entries could do with the room that every flush may have, or could
+   * pass through what is left beside the tail.
+   */
   private boolean isTooLong(Waiting flush, Map<ReplicaState, Claim> claims) {
     return collection.state().tail().log().countThrough(((Waiting.Compaction) flush).flushes()) > 1
-        && claims.entrySet().stream()
-            .anyMatch(it -> it.getValue().growth() > ledgers.of(it.getKey().node()).flushStep());
+        && claims.entrySet().stream().anyMatch(it -> isTooLong(it.getValue(), it.getKey()));
+  }
+
+  private boolean isTooLong(Claim flush, ReplicaState replica) {
+    Ledger ledger = ledgers.of(replica.node());
+    return flush.growth() > ledger.flushStep()
+        || ledger.lack(flush, replica) > ledger.lack(flush.withLoad(0), replica);
   }
 
   private void reserveSeals(List<Waiting.Seal> seals) {

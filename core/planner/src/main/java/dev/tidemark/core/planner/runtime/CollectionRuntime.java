@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.collection.Alterations;
 import dev.tidemark.core.catalog.collection.CollectionState;
 import dev.tidemark.core.catalog.collection.OpaqueCompaction;
+import dev.tidemark.core.catalog.collection.Waiting;
 import dev.tidemark.core.catalog.collection.Withdrawal;
 import dev.tidemark.core.planner.barrier.Barrier;
 import dev.tidemark.core.planner.barrier.RouteIds;
@@ -116,7 +117,7 @@ public record CollectionRuntime(
     losses.discardOvertaken();
     promotion.promote(served);
     if (serving && !replicas.state().waiting().isEmpty()) {
-      reservations.reserve(losses.lost().keySet()).forEach(compaction::unfit);
+      reservations.reserve(losses.lost().keySet()).forEach(this::unfit);
     }
     if (serving && !unloaded.hasNoCopy()) {
       promotion.choose();
@@ -126,6 +127,13 @@ public record CollectionRuntime(
       replicas.woke();
     }
     hold();
+  }
+
+  private void unfit(Waiting change, long lack) {
+    if (change.flushesTail()) {
+      jobs.flushes().foundUnfit();
+    }
+    compaction.unfit(change, lack);
   }
 
   /**
