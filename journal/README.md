@@ -250,6 +250,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [The figures of 0.2.0](figures-of-0.2.0.md) †: every table of that release.
 - [Measuring small writes with `prices`](measuring-prices.md): a generator on event loops, a judge of racing patches, and what 0.5.0 holds.
 - [What closing the losses cost](cost-of-closing-the-losses.md): the main job beside 0.6.0, and a summary that filled the nodes.
+- [`prices` with the write buffer](prices-with-the-buffer.md): 12,000 holds, 20,000 is saved but late, and the planner's thread is the limit.
+- [Surges with the write buffer](surges-with-the-buffer.md): which are handled now, and which are not.
 
 The figures of 0.4.0, 0.5.0 and early builds of 0.6.0 are [kept together](figures-before-0.6.0.md). So is [what the fixes after 367849ef cost](cost-of-the-fixes.md).
 - [Where the time goes at full size](where-the-time-goes.md): each stage of a write beside its limit, and what the machines did meanwhile.
